@@ -3,9 +3,11 @@ package ledger
 import (
 	"context"
 	"fmt"
+	"slices"
 
-	"github.com/nuvola-fleet/ledger/internal/engine"
 	"github.com/nuvola-fleet/ledger/internal/engine/removal"
+	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
+	"github.com/nuvola-fleet/ledger/internal/jobs"
 )
 
 // EraseKey deletes key and destroys all its values. It cannot be undone. When it returns nil, no stored
@@ -13,61 +15,60 @@ import (
 // version with RemovalErased. A read of such a version gives ErrHistoryUnavailable. A paused instance may
 // still upload a copy that no read returns. Scheduled sweeps and a full admin.CollectGarbage remove that.
 //
-// It deletes key once. If another call deletes key first, such as its repetition, the values that follow that deletion stay.
-// It returns ErrConcurrentWrite if it cannot tell whether a value is one of those.
+// It is a job, so it requires WithJobID. It deletes key at the start of that job, and keeps all later values.
 //
 // It blocks no other call. It takes at least a few seconds, and can take minutes: it rewrites the history of key, and
 // waits for a backup or export that erasures keep overtaking, or for a minute after such a process was killed.
 // ErrVersionedBucket means that it is complete, except
-// for the old object versions that the store keeps. After any other error, or a crash, call it again on any instance.
-func (db *DB) EraseKey(ctx context.Context, key string) error {
-	return db.eraseKey(ctx, key, removal.Remover.EraseKeys)
+// for the old object versions that the store keeps. After any other error, or a crash, repeat it with the same job ID.
+func (db *DB) EraseKey(ctx context.Context, key string, options ...JobOption) error {
+	return db.eraseKey(ctx, key, jobs.KindEraseKeys, options)
 }
 
-// EraseHistory is EraseKey that keeps the current value, as after the rotation of a leaked secret.
-func (db *DB) EraseHistory(ctx context.Context, key string) error {
-	return db.eraseKey(ctx, key, removal.Remover.EraseHistories)
+// EraseHistory is EraseKey that keeps the value that is current at the start of the job, as after the rotation of a leaked secret.
+func (db *DB) EraseHistory(ctx context.Context, key string, options ...JobOption) error {
+	return db.eraseKey(ctx, key, jobs.KindEraseKeyHistory, options)
 }
 
-func (db *DB) eraseKey(ctx context.Context, key string, erase func(removal.Remover, context.Context, ...string) error) error {
+func (db *DB) eraseKey(ctx context.Context, key string, kind jobs.Kind, options []JobOption) error {
 	internalKey, err := importKey(key)
 	if err != nil {
 		return err
 	}
-	return db.runErasure(ctx, func(ctx context.Context) error {
-		return erase(removal.NewRemover(db.getEngine()), ctx, internalKey)
-	})
+	return db.runErasure(ctx, keyrange.ForKey(internalKey), kind, options)
 }
 
-func (db *DB) runErasure(ctx context.Context, erase func(context.Context) error) error {
-	return exportError(db.getEngine().RunUnboundedOperation(ctx, engine.OperationErase, erase))
+func (db *DB) runErasure(ctx context.Context, keys keyrange.Range, kind jobs.Kind, options []JobOption) error {
+	jobID, err := jobs.GetID(options)
+	if err != nil || keys.IsEmpty() {
+		return err
+	}
+	return exportError(removal.RunRemoval(ctx, db.getEngine(), jobs.Request{ID: jobID, Kind: kind, Scope: keyrange.Set{keys}}))
 }
 
 // EraseRange is EraseKey for all of keys and the idempotency records among them. It destroys the keys too,
 // so their histories start with RemovalGap, and every read of the range at an earlier timestamp gives
-// ErrHistoryUnavailable. The deletion is atomic up to 64 partitions. It reads the head of every partition of the database.
+// ErrHistoryUnavailable. The deletion is atomic up to 64 partitions: see ErrConcurrentWrite for more. It reads the head of every partition of the database.
 // The bounds of keys stay, and so does the prefix of a key at which a partition was split, because that names an object.
-func (db *DB) EraseRange(ctx context.Context, keys KeyRange) error {
+func (db *DB) EraseRange(ctx context.Context, keys KeyRange, options ...JobOption) error {
 	internalKeys, err := keys.importRange()
 	if err != nil {
 		return err
 	}
-	return db.runErasure(ctx, func(ctx context.Context) error {
-		return removal.NewRemover(db.getEngine()).EraseRange(ctx, internalKeys)
-	})
+	return db.runErasure(ctx, internalKeys, jobs.KindEraseRange, options)
 }
 
 // EraseIdempotencyRecord is EraseKey for the record, with its result, of the transaction that had options.
 // A later call with that idempotency key commits again.
 func (db *DB) EraseIdempotencyRecord(ctx context.Context, options ...TransactionOption) error {
-	key, err := getIdempotencyKey(options)
+	var jobID string
+	takeJobID := func(combined *transactionOptions) { jobID, combined.JobID = combined.JobID, "" }
+	key, err := getIdempotencyKey(append(slices.Clip(options), takeJobID))
 	if err == nil && key.RecordKey == "" {
 		err = fmt.Errorf("%w: options have no WithIdempotencyKey", ErrInvalidArgument)
 	}
 	if err != nil {
 		return err
 	}
-	return db.runErasure(ctx, func(ctx context.Context) error {
-		return removal.NewRemover(db.getEngine()).EraseIdempotencyRecord(ctx, key)
-	})
+	return exportError(removal.EraseIdempotencyRecord(ctx, db.getEngine(), jobID, key))
 }

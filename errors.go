@@ -26,8 +26,8 @@ var (
 	ErrRetryable = failure.ErrRetryable
 	// ErrReadOnly is the ErrRetryable of a write to a database that admin.SetReadOnly has made read-only.
 	ErrReadOnly = failure.ErrReadOnly
-	// ErrConcurrentWrite means that an erasure, a drop or a tenant's deletion has stopped in order to keep values
-	// that may be later than its start. Repeat the call only if those are to be removed too.
+	// ErrConcurrentWrite means that a removal of several batches is complete, but some of its keys were written
+	// again between its cutoff and their batch. Those later values stay. Only a job with a new ID removes them.
 	ErrConcurrentWrite = failure.ErrConcurrentWrite
 	// ErrUnknownOutcome means that the transaction may have committed. See UnknownOutcomeError.
 	ErrUnknownOutcome = failure.ErrUnknownOutcome
@@ -78,11 +78,26 @@ func (e *UnknownOutcomeError) Unwrap() []error {
 	return []error{ErrUnknownOutcome, failure.HideRetryable(e.Err)}
 }
 
+// UnconfirmedFailureError means that a call with an idempotency key has failed with Failure, and that Err,
+// such as ErrClosed or a timeout, ended the wait for the record of that failure. It matches only Err.
+//
+// Repeat the call with the same key. If that returns ErrEarlierCallFailed, the failure is final.
+type UnconfirmedFailureError struct {
+	Failure error
+	Err     error
+}
+
+func (e *UnconfirmedFailureError) Error() string { return (*txn.UnconfirmedFailureError)(e).Error() }
+func (e *UnconfirmedFailureError) Unwrap() error { return e.Err }
+
 // exportError converts the internal errors that have a public type.
 func exportError(err error) error {
 	var unknown *txn.UnknownOutcomeError
 	var condition *txn.ConditionError
+	var unconfirmed *txn.UnconfirmedFailureError
 	switch {
+	case errors.As(err, &unconfirmed):
+		return &UnconfirmedFailureError{Failure: exportError(unconfirmed.Failure), Err: unconfirmed.Err}
 	case errors.As(err, &unknown):
 		return &UnknownOutcomeError{Token: unknown.Token, Err: unknown.Err}
 	case errors.As(err, &condition):

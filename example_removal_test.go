@@ -39,7 +39,7 @@ func ExampleDB_EraseHistory() {
 	leak := putExampleValue(ctx, db, "token", "leaked")
 	putExampleValue(ctx, db, "token", "rotated")
 
-	exitOnError(db.EraseHistory(ctx, "token"))
+	exitOnError(db.EraseHistory(ctx, "token", ledger.WithJobID("ticket-4711")))
 	for version, err := range db.ScanHistory(ctx, "token", ledger.HistoryQuery{}) {
 		exitOnError(err)
 		fmt.Printf("%q %q\n", version.Value, version.Removal)

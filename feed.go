@@ -35,6 +35,11 @@ type FeedOptions struct {
 	// AcceptsRemovals continues where an erasure or a retention policy has removed changes, instead of returning
 	// ErrHistoryUnavailable. An erased value is then a change with RemovalErased, and missing changes are in FeedBatch.Gaps.
 	AcceptsRemovals bool
+	// MaxChangeCount limits the changes in a batch. The default of 250 lets one transaction write 16 keys or index entries
+	// for each. An ordered batch exceeds it only if the whole transactions of a single timestamp do.
+	MaxChangeCount int
+	// SplitsTransactions lets any transaction span the batches of an ordered feed, so that none exceeds MaxChangeCount.
+	SplitsTransactions bool
 }
 
 // FeedBatch is one step of a change feed. The first has no changes, and later ones may have none.

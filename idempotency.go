@@ -57,20 +57,6 @@ func WithReusableKey() TransactionOption {
 	return func(options *engine.TransactionOptions) { options.IsKeyReusable = true }
 }
 
-// WithFinalFailure states the default, in which a failure uses up the key of WithIdempotencyKey. It excludes WithReusableKey.
-func WithFinalFailure() TransactionOption {
-	return func(options *engine.TransactionOptions) { options.IsFailureFinal = true }
-}
-
-// WithLegacyReplay states that the first release stored only this prefix's idempotency records under the prefix of
-// WithIdempotencyPrefix. That release kept them as ordinary keys, at prefix + key, so Ledger cannot tell them from other values.
-//
-// With this option, such a value is always replayed. Without it, the value is replayed only if its transaction
-// made the writes of this call, and had its result if it sets one. Any other call gets ErrIdempotencyKeyReused.
-func WithLegacyReplay() TransactionOption {
-	return func(options *engine.TransactionOptions) { options.ReplaysLegacyValue = true }
-}
-
 // getIdempotencyKey returns an empty RecordKey if options have no idempotency key.
 func getIdempotencyKey(options []TransactionOption) (key txn.IdempotencyKey, err error) {
 	var combined engine.TransactionOptions
@@ -81,10 +67,10 @@ func getIdempotencyKey(options []TransactionOption) (key txn.IdempotencyKey, err
 	key.RequestDigest, key.IsFailureFinal, key.StartedAt = combined.RequestDigest, !combined.IsKeyReusable, time.Now()
 	switch {
 	case combined == engine.TransactionOptions{}:
+	case combined.JobID != "":
+		err = fmt.Errorf("%w: a transaction takes WithIdempotencyKey instead of WithJobID", ErrInvalidArgument)
 	case !combined.HasIdempotencyKey:
-		err = fmt.Errorf("%w: an idempotency prefix or parent, a request digest, a reusable key or a final failure requires WithIdempotencyKey", ErrInvalidArgument)
-	case combined.IsFailureFinal && combined.IsKeyReusable:
-		err = fmt.Errorf("%w: WithFinalFailure and WithReusableKey exclude each other", ErrInvalidArgument)
+		err = fmt.Errorf("%w: an idempotency prefix or parent, a request digest or a reusable key requires WithIdempotencyKey", ErrInvalidArgument)
 	case name == "":
 		err = fmt.Errorf("%w: the idempotency key is empty", ErrInvalidArgument)
 	case prefix == "":
@@ -92,7 +78,7 @@ func getIdempotencyKey(options []TransactionOption) (key txn.IdempotencyKey, err
 		key.RecordKey = keyrange.IdempotencyNamespace + string(digest[:])
 	case namespace == keyrange.UserNamespace:
 		key.RecordKey = namespace + prefix + keyrange.RecordMarker + name
-		key.ReplaysLegacyValue = combined.ReplaysLegacyValue
+		key.Prefix = prefix
 		key.LegacyKey, err = importKey(prefix + name)
 	case strings.HasSuffix(name, txn.OriginSuffix):
 		err = fmt.Errorf("%w: an idempotency key under a parent cannot end with the reserved suffix %q", ErrInvalidArgument, txn.OriginSuffix)

@@ -5,6 +5,7 @@ import (
 	"iter"
 
 	"github.com/nuvola-fleet/ledger/internal/engine"
+	"github.com/nuvola-fleet/ledger/internal/engine/removal"
 	"github.com/nuvola-fleet/ledger/internal/format/tree"
 	"github.com/nuvola-fleet/ledger/internal/read"
 )
@@ -53,7 +54,9 @@ func (db *DB) ListPage(ctx context.Context, query Query, cursor string, options 
 	}
 	var page read.Page
 	err = db.getEngine().RunOperation(ctx, "list_page", func(ctx context.Context) (err error) {
-		page, err = db.getEngine().GetReader().ListPage(ctx, scan, cursor, read.BuildOptions(options))
+		readOptions := read.BuildOptions(options)
+		readOptions.MinTimestamp = removal.NewRemover(db.getEngine()).SelectMinCursorTimestamp(scan.Keys)
+		page, err = db.getEngine().GetReader().ListPage(ctx, scan, cursor, readOptions)
 		return err
 	})
 	if err != nil {

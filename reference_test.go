@@ -14,6 +14,7 @@ import (
 
 	"github.com/nuvola-fleet/ledger"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
+	"github.com/nuvola-fleet/ledger/internal/jobs"
 	"github.com/nuvola-fleet/ledger/internal/read"
 	"github.com/nuvola-fleet/ledger/internal/txn"
 )
@@ -83,6 +84,7 @@ func TestPublicLimitsEqualEnforcedLimits(t *testing.T) {
 		"MaxTransactionReads":    {ledger.MaxTransactionReads, txn.MaxReadCount},
 		"MaxTransactionReadSize": {ledger.MaxTransactionReadSize, txn.MaxReadSize},
 		"MaxPageSize":            {ledger.MaxPageSize, read.MaxPageSize},
+		"MaxJobIDSize":           {ledger.MaxJobIDSize, jobs.MaxIDSize},
 		"AppendSuffixSize":       {ledger.AppendSuffixSize, head.AppendSuffixSize},
 	} {
 		if limits.public != limits.enforced {

@@ -29,8 +29,8 @@ const (
 func WatchActivity(ctx context.Context, db *ledger.DB, receive func(Activity) bool) error {
 	instance := engine.UnwrapHandle(db)
 	manager := instance.GetResolver().Partitions
-	if manager.Directory.Format.IsUpgradePending() {
-		return fmt.Errorf("%w: instances report their activity only in a database of the current format", ledger.ErrUpgradePending)
+	if !manager.Directory.Format.IsWritable() {
+		return fmt.Errorf("%w: instances report their activity only in a database that they can write", ledger.ErrUpgradePending)
 	}
 	return instance.RunUnboundedOperation(ctx, "watch_activity", func(ctx context.Context) error {
 		var viewer *activity.Viewer

@@ -54,7 +54,7 @@ const (
 	StateSilent InstanceState = "silent"
 )
 
-// InstanceActivity describes one instance. Those of the second release are not listed.
+// InstanceActivity describes one instance.
 type InstanceActivity struct {
 	// Name is the address of a member, and otherwise HOST/PID.
 	Name  string        `json:"name"`
@@ -154,7 +154,7 @@ func (s *activitySources) listInstances() (rows []InstanceActivity) {
 		rows, hasReported[mesh.MemberID(report.MemberID)] = append(rows, row), true
 	}
 	for id, member := range s.owners.members {
-		if !hasReported[id] && member.Role != RoleLegacy {
+		if !hasReported[id] {
 			rows = append(rows, InstanceActivity{Name: member.Address, State: StateSilent, Replies: summarizeEvents(s.sum.Members[member.Address])})
 		}
 	}

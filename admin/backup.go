@@ -39,7 +39,7 @@ func BackUpDatabase(ctx context.Context, db *ledger.DB, destination objectstore.
 	job := &backupJob{engine: engine.UnwrapHandle(db), options: options}
 	useLogger := func(settings *config.Config) { settings.Logger = job.engine.GetReader().Settings.Logger }
 	err := job.engine.RunUnboundedOperation(ctx, "backup", func(ctx context.Context) error {
-		if err := job.engine.GetReader().Partitions.Directory.Format.RequireCurrentFormat(ctx); err != nil {
+		if err := job.engine.GetReader().Partitions.Directory.Format.RequireWritableFormat(ctx); err != nil {
 			return err
 		}
 		return storeio.UseClient(ctx, destination, []ledger.Option{useLogger}, func(client *storeio.Client) error {

@@ -9,6 +9,7 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/engine"
 	"github.com/nuvola-fleet/ledger/internal/engine/removal"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
+	"github.com/nuvola-fleet/ledger/internal/lab/jobtest"
 	"github.com/nuvola-fleet/ledger/objectstore/memstore"
 )
 
@@ -27,7 +28,7 @@ func TestResumedOvertakenBackupHasUnloggedErasure(t *testing.T) {
 			purge := removal.NewStubPurge(uint64(backUpDatabase(t, db, backup, true).Timestamp), keyrange.UserNamespace+"password")
 			mustPutValue(t, db, "other", []byte("value"))
 			interruptBackup("parts/")
-			mustSucceed(t, db.EraseKey(t.Context(), "other"))
+			mustSucceed(t, db.EraseKey(t.Context(), "other", jobtest.WithNewID()))
 			interruptBackup(rejectedPrefix)
 			mustSucceed(t, removal.NewRemover(engine.UnwrapHandle(db)).TrimVersions(t.Context(), purge)) // The second release erases in this way.
 			backUpDatabase(t, db, backup, true)

@@ -12,6 +12,7 @@ import (
 	"github.com/nuvola-fleet/ledger"
 	"github.com/nuvola-fleet/ledger/admin"
 	"github.com/nuvola-fleet/ledger/internal/base/config"
+	"github.com/nuvola-fleet/ledger/internal/lab/jobtest"
 	"github.com/nuvola-fleet/ledger/internal/lab/remnants"
 	"github.com/nuvola-fleet/ledger/objectstore"
 	"github.com/nuvola-fleet/ledger/objectstore/memstore"
@@ -35,7 +36,7 @@ func TestResumedBackupHasErasureThatCommittedNothing(t *testing.T) {
 		if _, err := admin.BackUpDatabase(t.Context(), db, rejectPuts(backup, "ends/"), admin.BackupOptions{History: true}); err == nil {
 			t.Fatal("err=nil, expected an interrupted backup")
 		}
-		mustSucceed(t, db.EraseRange(t.Context(), ledger.KeyRange{Prefix: "user/"}))
+		mustSucceed(t, db.EraseRange(t.Context(), ledger.KeyRange{Prefix: "user/"}, jobtest.WithNewID()))
 		backUpDatabase(t, db, backup, true)
 		requireSameState(t, restoreBackup(t, memstore.NewStore(), backup, restoreOptions), db, admin.ExportOptions{History: true})
 	})
@@ -77,12 +78,12 @@ func TestBackupNeedsNoLaterPassToReplaceTruncatedHistory(t *testing.T) {
 		mustSucceed(t, err)
 		connection := &delayedObjectStore{Store: store, name: found.ObjectNames["version0600"], done: make(chan struct{}), beforeGet: func() {
 			time.Sleep(time.Second) // The scan passes the earlier versions.
-			if err := eraser.EraseRange(t.Context(), ledger.KeyRange{Prefix: counter.Key}); err != nil {
+			if err := eraser.EraseRange(t.Context(), ledger.KeyRange{Prefix: counter.Key}, jobtest.WithNewID()); err != nil {
 				t.Error(err)
 			}
 		}}
 		backUpDatabase(t, openDatabase(t, connection), rejectPuts(backup, "starts/000001/"), true)
-		requireSameState(t, restoreBackup(t, memstore.NewStore(), backup, restoreOptions), eraser, admin.ExportOptions{History: true})
+		requireSameData(t, restoreBackup(t, memstore.NewStore(), backup, restoreOptions), eraser, admin.ExportOptions{History: true})
 		if !connection.isStarted.Load() {
 			t.Error("the erasure has not run")
 		}

@@ -16,6 +16,7 @@ import (
 	"github.com/nuvola-fleet/ledger/admin"
 	"github.com/nuvola-fleet/ledger/internal/base/background"
 	"github.com/nuvola-fleet/ledger/internal/base/config"
+	"github.com/nuvola-fleet/ledger/internal/lab/jobtest"
 	"github.com/nuvola-fleet/ledger/internal/lab/remnants"
 	"github.com/nuvola-fleet/ledger/objectstore"
 	"github.com/nuvola-fleet/ledger/objectstore/memstore"
@@ -137,7 +138,7 @@ func TestResumedBackupPassesErasure(t *testing.T) {
 		if restoreErr := getError(admin.RestoreDatabase(ctx, memstore.NewStore(), backup, restoreOptions)); err == nil || !errors.Is(restoreErr, ledger.ErrInvalidArgument) {
 			t.Fatalf("err=%v restoreErr=%v, expected an unfinished backup that cannot be restored", err, restoreErr)
 		}
-		mustSucceed(t, errors.Join(putAccount(ctx, db, ada, "ada@test rotated"), accounts.EraseHistory(ctx, db, ada)))
+		mustSucceed(t, errors.Join(putAccount(ctx, db, ada, "ada@test rotated"), accounts.EraseHistory(ctx, db, ada, jobtest.WithNewID())))
 		backUpDatabase(t, db, backup, chain.options.History)
 		requireSameState(t, restoreBackup(t, memstore.NewStore(), backup, restoreOptions), db, chain.options)
 
@@ -157,9 +158,9 @@ func TestRestoredDatabaseKeepsNoErasedData(t *testing.T) {
 			mustPutValue(t, db, pair[0], []byte(pair[1]))
 		}
 		backUpDatabase(t, db, backup, true)
-		mustSucceed(t, db.EraseHistory(t.Context(), "password"))
+		mustSucceed(t, db.EraseHistory(t.Context(), "password", jobtest.WithNewID()))
 		backUpDatabase(t, db, backup, true)
-		mustSucceed(t, restoreBackup(t, store, backup, restoreOptions).EraseRange(t.Context(), ledger.KeyRange{Prefix: "user/"}))
+		mustSucceed(t, restoreBackup(t, store, backup, restoreOptions).EraseRange(t.Context(), ledger.KeyRange{Prefix: "user/"}, jobtest.WithNewID()))
 		if report, err := remnants.SearchStore(t.Context(), store, regexp.MustCompile("secret|leaves_base64")); err != nil || len(report.ObjectNames) > 0 {
 			t.Errorf("remnants=%v err=%v, expected none", report.ObjectNames, err)
 		}
@@ -235,4 +236,18 @@ func TestFeedContinuesOnRestoredDatabase(t *testing.T) {
 			t.Errorf("unrelated database: err=%v, expected ErrInvalidArgument", err)
 		}
 	})
+}
+
+// jobLinePattern matches the lines of jobs in an export, and that of their history floor.
+var jobLinePattern = regexp.MustCompile(`(?m)^\{("namespace":"job"|"ledger_history_floor":\{"start_base64":"amE="|"ledger_export_end").*\n`)
+
+// requireSameData is requireSameState for a copy that may precede the last jobs of source.
+func requireSameData(t *testing.T, restored, source *ledger.DB, options admin.ExportOptions) {
+	t.Helper()
+	exportData := func(db *ledger.DB) string {
+		return jobLinePattern.ReplaceAllString(getRecordLines(exportDatabase(t, db, options)), "")
+	}
+	if actual, expected := exportData(restored), exportData(source); actual != expected {
+		t.Fatalf("data of the restored database:\n%.3000s\nexpected:\n%.3000s", actual, expected)
+	}
 }

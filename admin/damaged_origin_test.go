@@ -7,6 +7,7 @@ import (
 
 	"github.com/nuvola-fleet/ledger"
 	"github.com/nuvola-fleet/ledger/admin"
+	"github.com/nuvola-fleet/ledger/internal/lab/jobtest"
 	"github.com/nuvola-fleet/ledger/objectstore/memstore"
 	"github.com/nuvola-fleet/ledger/table"
 )
@@ -30,7 +31,7 @@ func TestTenantOperationsFinishBesideDamagedOrigin(t *testing.T) {
 		}
 		for _, role := range []string{"viewer", "auditor"} { // Only an erasure that follows another one reads the origin.
 			commitWrites(t, db, func(tx *ledger.Tx) { owners.PutRecord(tx, "acme", role) })
-			if err := owners.EraseRecord(ctx, db, "acme"); err != nil {
+			if err := owners.EraseRecord(ctx, db, "acme", jobtest.WithNewID()); err != nil {
 				t.Errorf("EraseRecord of role %q: %v", role, err)
 			}
 			if strings.Contains(exportDatabase(t, db, options), role) {

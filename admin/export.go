@@ -2,14 +2,12 @@ package admin
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"io"
 
 	"github.com/nuvola-fleet/ledger"
 	"github.com/nuvola-fleet/ledger/internal/engine"
 	"github.com/nuvola-fleet/ledger/internal/engine/removal"
-	"github.com/nuvola-fleet/ledger/internal/partition/directory"
 	"github.com/nuvola-fleet/ledger/internal/transfer"
 )
 
@@ -58,8 +56,7 @@ func ExportRecords(ctx context.Context, db *ledger.DB, output io.Writer, options
 	}
 	job := &exportJob{engine: engine.UnwrapHandle(db), options: options, progress: newProgressCounter(options.OnProgress, "records exported", 0)}
 	err = job.engine.RunUnboundedOperation(ctx, "export", func(ctx context.Context) error {
-		ctx, err := job.checkFormat(ctx)
-		if err != nil {
+		if err := job.engine.GetReader().Partitions.Directory.Format.RequireWritableFormat(ctx); err != nil {
 			return err
 		}
 		isOvertaken, err := job.writePass(ctx, output)
@@ -82,18 +79,6 @@ type exportJob struct {
 	// hasPass means that a pass has been written. incompleteKeys are those of the last.
 	hasPass        bool
 	incompleteKeys []string
-	// observation is set while an upgrade is pending.
-	observation *directory.Observation
-}
-
-// checkFormat returns the context of the passes. While an upgrade is pending, only a full export is possible.
-func (j *exportJob) checkFormat(ctx context.Context) (context.Context, error) {
-	format := j.engine.GetReader().Partitions.Directory.Format
-	err := format.RequireCurrentFormat(ctx)
-	if errors.Is(err, ledger.ErrUpgradePending) && j.options.Since == 0 {
-		ctx, j.observation, err = format.StartObservation(ctx)
-	}
-	return ctx, err
 }
 
 // writePass reports whether another pass must follow.
@@ -105,7 +90,7 @@ func (j *exportJob) writePass(ctx context.Context, output io.Writer) (isOvertake
 	j.report.Timestamp, j.options.Since = ledger.Timestamp(header.Timestamp), ledger.Timestamp(header.Timestamp)
 	j.report.LacksPredecessor = j.report.LacksPredecessor || header.Since != 0 && len(header.Predecessors) == 0
 	err = runPass(ctx, j.engine, header, func(pass *exportPass) error {
-		pass.progress, pass.isFinal, pass.observation = j.progress, j.options.AsOf != 0, j.observation
+		pass.progress, pass.isFinal = j.progress, j.options.AsOf != 0
 		if pass.erasedKeys, err = listErasedKeys(ctx, j.engine, header); err != nil {
 			return err
 		}

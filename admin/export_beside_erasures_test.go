@@ -11,6 +11,7 @@ import (
 
 	"github.com/nuvola-fleet/ledger/internal/engine"
 	"github.com/nuvola-fleet/ledger/internal/engine/removal"
+	"github.com/nuvola-fleet/ledger/internal/lab/jobtest"
 	"github.com/nuvola-fleet/ledger/internal/policy"
 	"github.com/nuvola-fleet/ledger/objectstore/memstore"
 )
@@ -27,7 +28,7 @@ func TestPassesThatOutlastEveryErasureComeToAnEnd(t *testing.T) {
 				defer close(done)
 				eraser.Go(func() {
 					repeatUntil(done, func() {
-						if err := errors.Join(putAccount(t.Context(), db, key, fmt.Sprint(time.Now().Unix(), "@test")), accounts.EraseHistory(t.Context(), db, key)); err != nil {
+						if err := errors.Join(putAccount(t.Context(), db, key, fmt.Sprint(time.Now().Unix(), "@test")), accounts.EraseHistory(t.Context(), db, key, jobtest.WithNewID())); err != nil {
 							t.Error(err)
 						}
 					})
@@ -76,7 +77,7 @@ func TestErasureWaitsOnlyForALaterPassOfALiveInstance(t *testing.T) {
 			if time.Sleep(time.Second); test.isKilled {
 				killInstance(exporter)
 			}
-			mustSucceed(t, db.EraseKey(t.Context(), "key"))
+			mustSucceed(t, db.EraseKey(t.Context(), "key", jobtest.WithNewID()))
 			if duration := time.Since(start); duration < test.expectedDelay || duration > test.expectedDelay+erasureDuration {
 				t.Errorf("%+v: the erasure took %v", test, duration)
 			}

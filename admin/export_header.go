@@ -3,7 +3,6 @@ package admin
 import (
 	"cmp"
 	"context"
-	"crypto/sha256"
 	"encoding/hex"
 	"errors"
 	"fmt"
@@ -88,12 +87,6 @@ func createHeader(ctx context.Context, e *engine.Engine, options ExportOptions) 
 	}
 	if err := checkExportTimestamp(header.Timestamp); err != nil {
 		return header, err
-	}
-	if directory.HasObservation(ctx) {
-		// With another ID, no increment or feed cursor of this database continues the export.
-		digest := sha256.Sum256(partitions.Directory.Names.ID[:])
-		header.DatabaseID = hex.EncodeToString(digest[:len(storeio.DatabaseID{})])
-		return header, nil
 	}
 	return header, partitions.Store.CreateObject(ctx, fmt.Sprintf("%s%020d", partitions.Directory.Names.GetExportPrefix(), header.Timestamp), nil)
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/nuvola-fleet/ledger"
 	"github.com/nuvola-fleet/ledger/admin"
 	"github.com/nuvola-fleet/ledger/internal/base/config"
+	"github.com/nuvola-fleet/ledger/internal/lab/jobtest"
 	"github.com/nuvola-fleet/ledger/internal/lab/remnants"
 	"github.com/nuvola-fleet/ledger/objectstore"
 	"github.com/nuvola-fleet/ledger/objectstore/memstore"
@@ -68,12 +69,12 @@ func TestRemovalAmongVersionsOfOneKeyDoesNotAbortBackup(t *testing.T) {
 					mustSucceed(t, err)
 					connection := &delayedObjectStore{Store: store, name: found.ObjectNames["version0600"], done: make(chan struct{}), beforeGet: func() {
 						time.Sleep(time.Second) // The scan passes the earlier versions.
-						if err := eraser.EraseRange(t.Context(), ledger.KeyRange{Prefix: counter.Key}); err != nil {
+						if err := eraser.EraseRange(t.Context(), ledger.KeyRange{Prefix: counter.Key}, jobtest.WithNewID()); err != nil {
 							t.Error(err)
 						}
 					}}
 					options := admin.ExportOptions{History: true}
-					requireSameState(t, copyDatabase(t, openDatabase(t, connection), options), eraser, options)
+					requireSameData(t, copyDatabase(t, openDatabase(t, connection), options), eraser, options)
 					if !connection.isStarted.Load() {
 						t.Error("the erasure has not run")
 					}

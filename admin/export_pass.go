@@ -13,7 +13,6 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/engine/removal"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
-	"github.com/nuvola-fleet/ledger/internal/partition/directory"
 	"github.com/nuvola-fleet/ledger/internal/read"
 	"github.com/nuvola-fleet/ledger/internal/transfer"
 )
@@ -40,8 +39,6 @@ type exportPass struct {
 	isFinal bool
 	// deletesNothing encodes tombstones so that no release imports them as deletions. See flagDeletesNothing.
 	deletesNothing bool
-	// observation, if set, must confirm the reads before the trailer is written.
-	observation *directory.Observation
 }
 
 // runPass calls run with the pass that header describes, and protects its timestamp from retention policies meanwhile.
@@ -87,8 +84,12 @@ func (p *exportPass) writeExport(ctx context.Context, keys keyrange.Range, outpu
 		return transfer.Trailer{}, nil, err
 	}
 	ranges, foundByRange := transfer.CutRange(keys, starts), make([]removals, len(starts))
+	firstLine := &exportLine{Header: &p.header, ValueBase64: p.encodedLineage}
+	if !p.header.History && p.header.Since == 0 {
+		firstLine.Removal = ledger.RemovalGap
+	}
 	trailer, err := transfer.Export[exportLine]{
-		Header: &exportLine{Header: &p.header, ValueBase64: p.encodedLineage}, RangeCount: len(ranges), OnRecords: p.progress.addCount,
+		Header: firstLine, RangeCount: len(ranges), OnRecords: p.progress.addCount,
 		EncodeRange: func(ctx context.Context, index int, encoder *transfer.Encoder[exportLine]) (err error) {
 			foundByRange[index], err = p.scanPartition(ctx, ranges[index], encoder)
 			return err
@@ -98,9 +99,6 @@ func (p *exportPass) writeExport(ctx context.Context, keys keyrange.Range, outpu
 			incompleteKeys = found.IncompleteKeys
 			if trailer.Continues = found.isOvertaken; p.isFinal && p.header.Since == 0 && trailer.RecordCount == 0 {
 				err = p.requireEarlierCommit(ctx)
-			}
-			if err == nil && p.observation != nil {
-				err = p.observation.ConfirmUnchanged(ctx)
 			}
 			return append(p.listRemovalLines(found), exportLine{Trailer: trailer}), err
 		},

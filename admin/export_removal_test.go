@@ -18,6 +18,7 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/engine"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
+	"github.com/nuvola-fleet/ledger/internal/lab/jobtest"
 	"github.com/nuvola-fleet/ledger/ledgertest"
 	"github.com/nuvola-fleet/ledger/objectstore"
 	"github.com/nuvola-fleet/ledger/objectstore/memstore"
@@ -65,22 +66,26 @@ func separateIndexesFromRecords(t *testing.T, db *ledger.DB) {
 	manager := engine.UnwrapHandle(db).GetResolver().Partitions
 	view, err := manager.LoadHead(t.Context(), head.IndexEntryPrefix, manager.RequireFresh())
 	mustSucceed(t, err)
-	mustSucceed(t, manager.SplitHead(t.Context(), view, starts))
+	mustSucceed(t, manager.Maintenance.SplitHead(t.Context(), view, starts))
 }
 
 func TestExportBesideErasureRestoresLaterState(t *testing.T) {
 	ada, bob := accountKey{"acme", "ada"}, accountKey{"globex", "bob"}
 	removals := map[string]func(context.Context, *ledger.DB) error{
-		"record": func(ctx context.Context, db *ledger.DB) error { return accounts.EraseRecord(ctx, db, ada) },
-		"parent": func(ctx context.Context, db *ledger.DB) error { return tenants.EraseParent(ctx, db, ada.Tenant) },
+		"record": func(ctx context.Context, db *ledger.DB) error {
+			return accounts.EraseRecord(ctx, db, ada, jobtest.WithNewID())
+		},
+		"parent": func(ctx context.Context, db *ledger.DB) error {
+			return tenants.EraseParent(ctx, db, ada.Tenant, jobtest.WithNewID())
+		},
 		"index": func(ctx context.Context, db *ledger.DB) error {
-			return accounts.DropIndex(ctx, db, accountsByEmail.GetName())
+			return accounts.DropIndex(ctx, db, accountsByEmail.GetName(), jobtest.WithNewID())
 		},
 		"password": func(ctx context.Context, db *ledger.DB) error {
-			return errors.Join(putAccount(ctx, db, ada, "ada@test rotated"), accounts.EraseHistory(ctx, db, ada))
+			return errors.Join(putAccount(ctx, db, ada, "ada@test rotated"), accounts.EraseHistory(ctx, db, ada, jobtest.WithNewID()))
 		},
 		"exchanged_email": func(ctx context.Context, db *ledger.DB) error {
-			return errors.Join(putAccount(ctx, db, bob, "new@test kept"), putAccount(ctx, db, ada, "bob@test rotated"), accounts.EraseHistory(ctx, db, ada))
+			return errors.Join(putAccount(ctx, db, bob, "new@test kept"), putAccount(ctx, db, ada, "bob@test rotated"), accounts.EraseHistory(ctx, db, ada, jobtest.WithNewID()))
 		},
 	}
 	for name, remove := range removals {
@@ -118,7 +123,7 @@ func TestExportWithoutItsContinuationIsRefused(t *testing.T) {
 		first := mustPutValue(t, db, "password", []byte("leaked"))
 		output := &interruptedOutput{trigger: "ledger_export", interrupt: func() {
 			mustPutValue(t, db, "password", []byte("rotated"))
-			mustSucceed(t, db.EraseHistory(ctx, "password"))
+			mustSucceed(t, db.EraseHistory(ctx, "password", jobtest.WithNewID()))
 		}}
 		_, err := admin.ExportRecords(ctx, db, output, chain.options)
 		mustSucceed(t, err)
@@ -157,7 +162,7 @@ func TestIncrementPassesOnErasureOfEndedValue(t *testing.T) {
 		mustPutValue(t, db, "password", []byte("leaked"))
 		mustPutValue(t, db, "password", []byte("second"))
 		chain.addExport(t, db)
-		mustSucceed(t, db.EraseHistory(t.Context(), "password"))
+		mustSucceed(t, db.EraseHistory(t.Context(), "password", jobtest.WithNewID()))
 		chain.addExport(t, db)
 		mustPutValue(t, db, "password", []byte("third"))
 		chain.addExport(t, db)
@@ -235,7 +240,7 @@ func TestSlowExportEndsBesideContinuousErasures(t *testing.T) {
 		for index := range *eraserCount {
 			erasers.Go(func() {
 				for key, number := (accountKey{"globex", fmt.Sprint(index)}), 0; ctx.Err() == nil; number++ {
-					_ = errors.Join(putAccount(ctx, db, key, fmt.Sprintf("%d.%d@test", index, number)), accounts.EraseHistory(ctx, db, key)) // The last is canceled.
+					_ = errors.Join(putAccount(ctx, db, key, fmt.Sprintf("%d.%d@test", index, number)), accounts.EraseHistory(ctx, db, key, jobtest.WithNewID())) // The last is canceled.
 				}
 			})
 		}

@@ -13,6 +13,7 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/engine/removal"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
+	"github.com/nuvola-fleet/ledger/internal/format/streams"
 	"github.com/nuvola-fleet/ledger/internal/format/tree"
 	"github.com/nuvola-fleet/ledger/internal/partition"
 	"github.com/nuvola-fleet/ledger/internal/partition/bulk"
@@ -26,13 +27,12 @@ type partitionScan struct {
 	encoder   *transfer.Encoder[exportLine]
 	found     removals
 	encodeErr error
-	expiries  expiryFilter
 	// repeatedFloors select further keys that an increment replaces.
 	repeatedFloors []head.HistoryFloor
 }
 
 func (p *exportPass) scanPartition(ctx context.Context, keys keyrange.Range, encoder *transfer.Encoder[exportLine]) (removals, error) {
-	s := &partitionScan{exportPass: p, encoder: encoder, expiries: expiryFilter{keys.Start}}
+	s := &partitionScan{exportPass: p, encoder: encoder}
 	scan := s.scanVersions
 	needsDeletedValues := p.reader.Partitions.Directory.Format.MayHaveLegacyValues() && keys.OverlapsRange(keyrange.ForPrefix(keyrange.UserNamespace))
 	if !p.header.History && p.header.Since == 0 && !needsDeletedValues {
@@ -149,15 +149,23 @@ func (s *partitionScan) scanValues(ctx context.Context, keys keyrange.Range) err
 
 func (s *partitionScan) scanVersions(ctx context.Context, keys keyrange.Range) error {
 	var last, lastValue tree.Entry
+	encodeCurrent := omitEarlierExpiries(func(version tree.Entry) error {
+		s.encodeVersion(version)
+		return s.encodeErr
+	})
 	addVersion := func(next tree.Entry) bool {
 		if !last.IsTombstone() {
 			lastValue = last
 		}
 		if isCurrent := next.Key != last.Key; last.Key != "" && (isCurrent || s.header.History) {
 			s.found.isOvertaken = s.found.isOvertaken || isCurrent && last.Flags&head.FlagErased != 0
-			if s.header.History || s.expiries.addVersion(last) || !last.IsTombstone() {
+			switch {
+			case s.header.History:
 				s.encodeVersion(last)
-			} else {
+			case !last.IsTombstone() || s.header.Since == 0 && streams.IsExpiry(&last):
+				s.encodeErr = cmp.Or(s.encodeErr, encodeCurrent(last))
+			default:
+				s.encodeErr = cmp.Or(s.encodeErr, encodeCurrent(tree.Entry{}))
 				s.encodeDeletedKey(lastValue, last)
 			}
 		}
@@ -171,6 +179,7 @@ func (s *partitionScan) scanVersions(ctx context.Context, keys keyrange.Range) e
 		RepeatedKeys: s.repeatedKeys, RepeatedFloors: s.repeatedFloors, RepeatsWideErasures: s.header.History,
 	}, addVersion)
 	addVersion(tree.Entry{})
+	err = cmp.Or(err, encodeCurrent(tree.Entry{}))
 	isOvertaken := len(report.IncompleteKeys) > 0 || report.Floors.GetMinTimestamp(keys, head.FloorFilter{IncludesRecords: true}) > s.header.Timestamp
 	s.found.VersionScanReport, s.found.isOvertaken = report, s.found.isOvertaken || isOvertaken
 	return err

@@ -7,6 +7,7 @@ import (
 
 	"github.com/nuvola-fleet/ledger/internal/engine"
 	"github.com/nuvola-fleet/ledger/internal/engine/removal"
+	"github.com/nuvola-fleet/ledger/internal/lab/jobtest"
 	"github.com/nuvola-fleet/ledger/internal/policy"
 	"github.com/nuvola-fleet/ledger/objectstore/memstore"
 )
@@ -22,7 +23,7 @@ func TestErasureReturnsBesideStalledPass(t *testing.T) {
 			}
 			ctx, cancel := context.WithTimeout(t.Context(), 3*policy.ErasureDelayDuration)
 			defer cancel()
-			return true, db.EraseKey(ctx, "key") // The pass makes no progress until the erasure returns.
+			return true, db.EraseKey(ctx, "key", jobtest.WithNewID()) // The pass makes no progress until the erasure returns.
 		})
 		mustSucceed(t, err)
 		requireNoRemnants(t, store, "secret")

@@ -26,7 +26,8 @@ const flagDeletesNothing = tree.FlagUpdated
 
 // exportLine is one line of an export: a header, a record, a history floor, replaced keys, an erased key or a trailer.
 type exportLine struct {
-	// A ValueBase64 beside Header is the encoded directory.Lineage of the database. Earlier releases ignore it.
+	// A ValueBase64 beside Header is the encoded directory.Lineage of the database. A Removal
+	// beside it says that the export has the gaps of all streams. Earlier releases ignore both.
 	Header  *exportHeader     `json:"ledger_export,omitempty"`
 	Trailer *transfer.Trailer `json:"ledger_export_end,omitempty"`
 	// Floor with a Timestamp beside it is a trimmedValues. With a Removal beside it, it sets historyBounds.replacesWideErasures.
@@ -139,7 +140,7 @@ func encodeRecord(entry tree.Entry) *exportLine {
 func decodeRecord(line *exportLine) (entry tree.Entry, err error) {
 	namespace, maxKeySize := Namespace(strings.ToLower(string(cmp.Or(line.Namespace, NamespaceUser)))), ledger.MaxKeySize
 	switch namespace {
-	case NamespaceUser, NamespaceIdempotency:
+	case NamespaceUser, NamespaceIdempotency, NamespaceJob:
 	case NamespaceTable:
 		maxKeySize = txn.MaxKeySize - len(namespacePrefixes[namespace])
 	default:

@@ -69,7 +69,7 @@ func CollectGarbage(ctx context.Context, db *ledger.DB, options GCOptions) (GCRe
 		if c.report.PartitionCount = int64(len(found.owners)); err != nil || !options.Full {
 			return err
 		}
-		return errors.Join(c.sweepRemainingHeads(ctx), c.sweeper.SweepOutboxesAndLoads(ctx))
+		return errors.Join(c.sweepRemainingHeads(ctx), c.sweeper.SweepRetiredHeads(ctx), c.sweeper.SweepOutboxesAndLoads(ctx))
 	})
 	return c.report, errors.Join(append(c.faults, err)...)
 }
@@ -99,7 +99,7 @@ func (c *collection) sweepHead(ctx context.Context, start string) (*head.Head, e
 		view, err = c.resolver.ForgetFailedAttempts(ctx, view)
 	}
 	if err == nil && (view.Keys.Start != start || !view.IsActive()) {
-		view, err = c.manager.RetireHead(ctx, start)
+		view, err = c.manager.Maintenance.RetireHead(ctx, start)
 	}
 	if err != nil {
 		return nil, err

@@ -13,6 +13,7 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/engine/removal"
 	"github.com/nuvola-fleet/ledger/internal/format/codec"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
+	"github.com/nuvola-fleet/ledger/internal/format/streams"
 	"github.com/nuvola-fleet/ledger/internal/format/tree"
 	"github.com/nuvola-fleet/ledger/internal/partition/bulk"
 	"github.com/nuvola-fleet/ledger/internal/partition/directory"
@@ -124,8 +125,8 @@ type importJob struct {
 	// does not depend on line endings or spacing.
 	digest [sha256.Size]byte
 	// The first sortedCount records are in the order of an export.
-	recordCount, sortedCount int64
-	isSorted, hasTables      bool
+	recordCount, sortedCount        int64
+	isSorted, hasTables, hasAppends bool
 	// isLoadSorted is isSorted for the records of a new database, which include uncounted ones.
 	isLoadSorted bool
 	bounds       historyBounds
@@ -210,6 +211,7 @@ func (j *importJob) checkRecords(ctx context.Context) (err error) {
 	j.recordCount, j.isSorted, j.isLoadSorted = 0, true, true
 	checkLoaded := func(entry tree.Entry) error {
 		j.isLoadSorted, previousLoaded = j.isLoadSorted && followsInExport(entry, previousLoaded), entry
+		j.hasAppends = j.hasAppends || streams.GetPosition(entry.Key) != ""
 		return nil
 	}
 	j.digest, j.bounds, err = j.readInput(ctx, checkLoaded, func(entry tree.Entry) error {

@@ -12,6 +12,7 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/engine"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
+	"github.com/nuvola-fleet/ledger/internal/format/streams"
 	"github.com/nuvola-fleet/ledger/internal/format/tree"
 	"github.com/nuvola-fleet/ledger/internal/partition/bulk"
 	"github.com/nuvola-fleet/ledger/internal/read"
@@ -79,6 +80,9 @@ func (j *importJob) commitRecords(ctx context.Context, db *ledger.DB) (resumedCo
 		if err := j.visitBatches(ctx, readInput, "records compared", c.checkBatch); err != nil {
 			return resumedCount, err
 		}
+	}
+	if err := j.commitGaps(ctx, c.engine); err != nil {
+		return resumedCount, err
 	}
 	return resumedCount, j.visitBatches(ctx, readInput, "records imported", c.commitBatch)
 }
@@ -148,10 +152,10 @@ func convertForExistingDatabase(records []tree.Entry) (converted, hiddenKeys []t
 		if isLegacyValue || record.Flags&flagFollowsLegacyValue != 0 {
 			hiddenKeys = append(hiddenKeys, tree.Entry{Key: read.GetDeletedLegacyKey(record.Key), Flags: tree.FlagLegacyInsert})
 		}
-		isIgnored := record.Flags&flagOmitted != 0 || record.IsTombstone() && txn.IsRecordKey(record.Key) || txn.IsRefusal(record)
+		isIgnored := record.Flags&flagOmitted != 0 || streams.IsMarkerKey(record.Key) || record.IsTombstone() && txn.IsRecordKey(record.Key) || txn.IsRefusal(record)
 		switch {
 		case isLegacyValue || isIgnored:
-		case strings.HasPrefix(record.Key, progressKeyPrefix) || strings.HasPrefix(record.Key, sortedProgressKeyPrefix):
+		case strings.HasPrefix(record.Key, progressKeyPrefix) || strings.HasPrefix(record.Key, sortedProgressKeyPrefix) || strings.HasPrefix(record.Key, keyrange.JobNamespace):
 			// The import that this record belongs to may replace every value of the transaction that writes it.
 			hiddenKeys = append(hiddenKeys, record)
 		default:
@@ -220,7 +224,7 @@ func (c *committer) announceLegacyValues(ctx context.Context, records []tree.Ent
 	}
 	format := c.engine.GetResolver().Partitions.Directory.Format
 	err := c.runWithRetries(ctx, func(ctx context.Context) error {
-		if err := format.RequireCurrentFormat(ctx); err != nil { // The new marker would finalize an upgrade.
+		if err := format.RequireWritableFormat(ctx); err != nil { // The new marker would finalize an upgrade.
 			return err
 		}
 		return format.RecordLegacyValues(ctx)

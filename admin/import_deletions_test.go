@@ -10,6 +10,7 @@ import (
 
 	"github.com/nuvola-fleet/ledger"
 	"github.com/nuvola-fleet/ledger/admin"
+	"github.com/nuvola-fleet/ledger/internal/lab/jobtest"
 	"github.com/nuvola-fleet/ledger/ledgertest"
 	"github.com/nuvola-fleet/ledger/objectstore/memstore"
 )
@@ -50,7 +51,7 @@ func TestExpiryInFullExportDeletesNothing(t *testing.T) {
 		requireValueAfterImport(t, expired, true, overwrite, chain.files[0]+chain.files[0])
 		chain.addExport(t, db)
 		requireValueAfterImport(t, expired, true, overwrite, chain.files...)
-		mustSucceed(t, db.EraseRange(t.Context(), ledger.KeyRange{Prefix: "log/"}))
+		mustSucceed(t, db.EraseRange(t.Context(), ledger.KeyRange{Prefix: "log/"}, jobtest.WithNewID()))
 		chain.addExport(t, db)
 		requireValueAfterImport(t, expired, true, overwrite, chain.files...)
 		requireValueAfterImport(t, overwritten, false, overwrite, chain.files...)
@@ -65,7 +66,7 @@ func TestContinuationOfFullExportDeletesOnlyWithHistory(t *testing.T) {
 		}
 		output := &interruptedOutput{trigger: "ledger_export", interrupt: func() {
 			commitWrites(t, db, func(tx *ledger.Tx) { tx.DeleteValue("deleted") })
-			mustSucceed(t, db.EraseKey(ctx, "erased"))
+			mustSucceed(t, db.EraseKey(ctx, "erased", jobtest.WithNewID()))
 		}}
 		report, err := admin.ExportRecords(ctx, db, output, chain.options)
 		chain.files, chain.options.Since = []string{output.content.String()}, report.Timestamp

@@ -13,6 +13,7 @@ import (
 	"github.com/nuvola-fleet/ledger"
 	"github.com/nuvola-fleet/ledger/internal/engine/removal"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
+	"github.com/nuvola-fleet/ledger/internal/format/streams"
 	"github.com/nuvola-fleet/ledger/internal/format/tree"
 	"github.com/nuvola-fleet/ledger/internal/partition/bulk"
 )
@@ -111,6 +112,20 @@ func (c *exportChain) isRemovedKey(entry tree.Entry) bool {
 		return false
 	}
 	return entry.Timestamp == 0 || !c.increments[0].bounds.onlyHeader.History && entry.IsTombstone() && !bulk.IsDeletedLegacyValue(entry)
+}
+
+// selectLoadedVersions returns a function that takes the records of c, and then the zero value. It passes those of a new database to visit.
+func (c *exportChain) selectLoadedVersions(visit func(tree.Entry) error) func(tree.Entry) error {
+	visitCurrent := omitEarlierExpiries(visit)
+	return func(entry tree.Entry) error {
+		switch entry.Flags &^= flagDeletesNothing; {
+		case entry.Key != "" && c.isRemovedKey(entry) && !streams.IsExpiry(&entry):
+			return nil
+		case entry.Key == "" || len(c.increments) > 0 && !c.increments[0].bounds.onlyHeader.History:
+			return visitCurrent(entry)
+		}
+		return visit(entry)
+	}
 }
 
 // continuationError says that a chain lacks the increments that follow the first lineCount lines of its base.

@@ -56,6 +56,8 @@ type inputParser struct {
 	header *exportHeader
 	// maxPlainTimestamp is the highest timestamp of the records outside an export.
 	maxPlainTimestamp uint64
+	// possibleGap is set in an export that may lack the gaps of its streams.
+	possibleGap *possibleGap
 }
 
 // readRecords passes each record of s to visit.
@@ -86,10 +88,14 @@ func (p *inputParser) parseLine(line *exportLine) error {
 	case line.ParentHeader != nil:
 		return fmt.Errorf(`%w: this is the export of one parent, for Group.ImportParent or "ledger table import-parent"`, ledger.ErrInvalidArgument)
 	case line.Header != nil:
+		if header := line.Header; line.Removal == "" && header.Version > 1 && !header.History && header.Since == 0 { // Version 0.1 had no retention.
+			p.possibleGap = &possibleGap{}
+		}
 		return p.parseHeader(line.Header, line.ValueBase64)
 	case line.Trailer != nil:
-		p.header = nil
-		return nil
+		err := p.markPossibleGap(tree.Entry{})
+		p.header, p.possibleGap = nil, nil
+		return err
 	case line.Floor != nil:
 		return p.parseFloor(line)
 	case line.Replaced != nil && line.Removal == ledger.RemovalExpired:
@@ -171,5 +177,19 @@ func (p *inputParser) parseRecord(line *exportLine, tombstoneFlags tree.Flags) e
 			p.maxPlainTimestamp = max(p.maxPlainTimestamp, entry.Timestamp)
 		}
 	}
+	if err := p.markPossibleGap(entry); err != nil {
+		return err
+	}
 	return p.visit(entry)
+}
+
+// markPossibleGap visits the marker that precedes next, if there is one.
+func (p *inputParser) markPossibleGap(next tree.Entry) error {
+	if p.possibleGap == nil {
+		return nil
+	}
+	if key := p.possibleGap.addRecord(next); key != "" {
+		return p.visit(tree.Entry{Key: key, Timestamp: p.header.Timestamp, Flags: tree.FlagTombstone | head.FlagExpired | flagDeletesNothing | flagUncounted})
+	}
+	return nil
 }

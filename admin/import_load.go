@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -25,23 +26,19 @@ func (j *importJob) loadDatabase(ctx context.Context, load bulk.Load) error {
 		}
 		progress := newProgressCounter(j.options.OnProgress, "records imported", j.recordCount)
 		var previous tree.Entry
-		var expiries expiryFilter
-		loadRecord := func(entry tree.Entry) error {
-			if !expiries.addVersion(entry) && j.isRemovedKey(entry) {
-				return nil
-			}
+		loadRecord := j.selectLoadedVersions(func(entry tree.Entry) error {
 			if entry.Key != previous.Key {
 				previous.Timestamp = 0
 			}
 			entry.Timestamp = selectTimestamp(entry.Timestamp, previous.Timestamp, loadTime)
-			entry.Flags &^= flagDeletesNothing
 			previous = entry
-			return writers[slices.Index(starts, entry.Key[:1])].AddVersion(entry)
-		}
-		return j.rereadInput(ctx, loadRecord, func(tree.Entry) error {
+			return writers[max(slices.Index(starts, entry.Key[:1]), 0)].AddVersion(entry) // Jobs share the first partition.
+		})
+		err := j.rereadInput(ctx, loadRecord, func(tree.Entry) error {
 			progress.addCount(1)
 			return nil
 		})
+		return cmp.Or(err, loadRecord(tree.Entry{}))
 	})
 	if errors.Is(err, ledger.ErrKeyExists) {
 		err = fmt.Errorf("%w: a database was created during the import; repeat it to import into that database", ledger.ErrRetryable)

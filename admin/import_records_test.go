@@ -14,13 +14,14 @@ import (
 	"github.com/nuvola-fleet/ledger"
 	"github.com/nuvola-fleet/ledger/admin"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
+	"github.com/nuvola-fleet/ledger/internal/lab/jobtest"
 	"github.com/nuvola-fleet/ledger/ledgertest"
 	"github.com/nuvola-fleet/ledger/objectstore/memstore"
 )
 
 func TestImportedIdempotencyRecordReplacesRefusal(t *testing.T) {
 	checkCommitOutranksRefusal(t, ledger.WithReusableKey())
-	checkCommitOutranksRefusal(t, ledger.WithFinalFailure())
+	checkCommitOutranksRefusal(t, ledger.WithIdempotencyKey("key"))
 }
 
 func checkCommitOutranksRefusal(t *testing.T, option ledger.TransactionOption) {
@@ -113,7 +114,7 @@ func TestImportedRemovalKeepsRecordOfCommit(t *testing.T) {
 						report, err := admin.ExportRecords(ctx, source, &base, admin.ExportOptions{History: hasHistory})
 						mustSucceed(t, err)
 						if removal == "erasure" {
-							mustSucceed(t, source.EraseIdempotencyRecord(ctx, key))
+							mustSucceed(t, source.EraseIdempotencyRecord(ctx, key, jobtest.WithNewID()))
 						} else {
 							mustSucceed(t, source.DeclareIdempotencyRetention(time.Hour))
 						}

@@ -13,6 +13,7 @@ import (
 
 	"github.com/nuvola-fleet/ledger"
 	"github.com/nuvola-fleet/ledger/admin"
+	"github.com/nuvola-fleet/ledger/internal/lab/jobtest"
 	"github.com/nuvola-fleet/ledger/ledgertest"
 	"github.com/nuvola-fleet/ledger/objectstore"
 	"github.com/nuvola-fleet/ledger/objectstore/memstore"
@@ -96,9 +97,9 @@ func TestIncrementPassesOnRemovalsOfRecordsAndIndexEntries(t *testing.T) {
 		})
 		mustSucceed(t, err)
 		chain.addExport(t, db)
-		mustSucceed(t, errors.Join(orgs.EraseParent(ctx, db, "erased"), notes.DropTable(ctx, db)))
+		mustSucceed(t, errors.Join(orgs.EraseParent(ctx, db, "erased", jobtest.WithNewID()), notes.DropTable(ctx, db, jobtest.WithNewID())))
 		chain.addExport(t, db)
-		mustSucceed(t, orgs.DeleteParent(ctx, db, "deleted"))
+		mustSucceed(t, orgs.DeleteParent(ctx, db, "deleted", jobtest.WithNewID()))
 		chain.addExport(t, db)
 		restored := chain.requireSameExport(t, db, chain.files...)
 		if report, err := contacts.VerifyIndexes(ctx, restored); err != nil || report.FaultCount > 0 || report.RecordCount != 1 {
@@ -133,9 +134,9 @@ func TestIncrementPassesOnErasureOfEarlierVersions(t *testing.T) {
 			tx.DeleteRange(ledger.KeyRange{Prefix: "erased/"})
 			return nil
 		})
-		mustSucceed(t, errors.Join(err, orgs.DeleteParent(ctx, db, "first")))
+		mustSucceed(t, errors.Join(err, orgs.DeleteParent(ctx, db, "first", jobtest.WithNewID())))
 		chain.addExport(t, db)
-		mustSucceed(t, errors.Join(orgs.EraseParent(ctx, db, "first"), db.EraseRange(ctx, ledger.KeyRange{Prefix: "erased/"})))
+		mustSucceed(t, errors.Join(orgs.EraseParent(ctx, db, "first", jobtest.WithNewID()), db.EraseRange(ctx, ledger.KeyRange{Prefix: "erased/"}, jobtest.WithNewID())))
 		mustPutValue(t, db, "erased/rewritten", []byte("new"))
 		chain.addExport(t, db)
 		restored := chain.requireSameExport(t, db, chain.files...)
@@ -172,7 +173,7 @@ func TestIncrementsUpdateExistingDatabase(t *testing.T) {
 		}
 		chain.addExport(t, db)
 		mustPutValue(t, db, "changed", []byte("new"))
-		mustSucceed(t, errors.Join(db.EraseKey(ctx, "deleted"), db.EraseRange(ctx, ledger.KeyRange{Prefix: "e"})))
+		mustSucceed(t, errors.Join(db.EraseKey(ctx, "deleted", jobtest.WithNewID()), db.EraseRange(ctx, ledger.KeyRange{Prefix: "e"}, jobtest.WithNewID())))
 		chain.addExport(t, db)
 		mustSucceed(t, errors.Join(importFiles(ctx, standby, admin.ImportOptions{}, chain.files[0]), importFiles(ctx, standby, admin.ImportOptions{Overwrite: true}, chain.files...)))
 		if entries, err := openDatabase(t, standby).GetRange(ctx, ledger.Query{}); err != nil || len(entries) != 1 || string(entries[0].Value) != "new" {

@@ -27,6 +27,8 @@ const (
 	NamespaceTable Namespace = "table"
 	// NamespaceIdempotency holds idempotency records and the progress of imports.
 	NamespaceIdempotency Namespace = "idempotency"
+	// NamespaceJob holds the records of jobs.
+	NamespaceJob Namespace = "job"
 	// NamespaceStatus holds dedicated transaction status objects.
 	NamespaceStatus Namespace = "status"
 	// NamespaceReserved holds nothing.
@@ -34,7 +36,7 @@ const (
 )
 
 var namespacePrefixes = map[Namespace]string{
-	NamespaceUser: keyrange.UserNamespace, NamespaceTable: keyrange.TableNamespace,
+	NamespaceUser: keyrange.UserNamespace, NamespaceTable: keyrange.TableNamespace, NamespaceJob: keyrange.JobNamespace,
 	NamespaceIdempotency: keyrange.IdempotencyNamespace, NamespaceStatus: keyrange.StatusNamespace,
 }
 

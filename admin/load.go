@@ -182,6 +182,9 @@ func (p *LoadPlan) CreateDatabase(ctx context.Context, store objectstore.Store, 
 				return fmt.Errorf("%w: partition %d is not loaded", ledger.ErrInvalidArgument, index)
 			}
 		}
+		if err := bulk.StoreLastTimestamp(ctx, client, names, starts[len(starts)-p.GetPartitionCount():]); err != nil {
+			return err
+		}
 		return directory.CreateDatabase(ctx, client, names.ID, append(starts, keyrange.TableNamespace), isStored)
 	})
 }

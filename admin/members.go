@@ -52,8 +52,6 @@ const (
 	RoleDrained MemberRole = "drained"
 	// RoleClient was opened with [ledger.WithoutPeerWork].
 	RoleClient MemberRole = "client"
-	// RoleLegacy runs the second release. It owns the partitions that a hash gives it, and cannot be drained.
-	RoleLegacy MemberRole = "legacy"
 )
 
 // InspectMembers returns the instances in peer mode and their shares of the partitions. It reads no
@@ -118,8 +116,6 @@ func loadOwners(ctx context.Context, manager *partition.Manager) (*ownerTable, e
 
 func getRole(id mesh.MemberID, assignment *placement.Assignment) MemberRole {
 	switch {
-	case id.IsLegacy():
-		return RoleLegacy
 	case id.IsClient():
 		return RoleClient
 	case assignment.IsDrained(id):

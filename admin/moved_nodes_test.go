@@ -35,7 +35,7 @@ func TestCollectGarbageKeepsNodesThatMovedInSplit(t *testing.T) {
 		}), useSmallThresholds)
 		db := openDatabase(t, store, useSmallThresholds)
 		manager, view := loadView(t, db, "")
-		mustSucceed(t, manager.SplitHead(t.Context(), view, []string{keyrange.UserNamespace + "a", keyrange.UserNamespace + "a\x00\x02"}))
+		mustSucceed(t, manager.Maintenance.SplitHead(t.Context(), view, []string{keyrange.UserNamespace + "a", keyrange.UserNamespace + "a\x00\x02"}))
 		time.Sleep(time.Minute)
 		if report := collectGarbage(t, db, true); report.ReclaimedCount != 0 || report.CheckedCount < 40 {
 			t.Errorf("report=%+v, expected every object to be kept", report)

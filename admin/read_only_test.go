@@ -24,7 +24,7 @@ func TestReadOnlyDatabaseRefusesWritesUntilItIsWritable(t *testing.T) {
 			mustPutValue(t, db, "key", []byte("old"))
 			mustSucceed(t, errors.Join(putAccount(ctx, db, accountKey{"acme", "ada"}, "ada@test"), admin.SetReadOnly(ctx, operator, true), admin.SetReadOnly(ctx, operator, true)))
 			manager, view := loadView(t, operator, "key")
-			mustSucceed(t, manager.SplitHead(ctx, view, []string{keyrange.UserNamespace + "k"}))
+			mustSucceed(t, manager.Maintenance.SplitHead(ctx, view, []string{keyrange.UserNamespace + "k"}))
 			writeAll := func() []error {
 				return []error{
 					getError(putValue(ctx, db, "key", largeValue)), putAccount(ctx, db, accountKey{"acme", "bob"}, "bob@test"),

@@ -17,6 +17,7 @@ import (
 
 	"github.com/nuvola-fleet/ledger"
 	"github.com/nuvola-fleet/ledger/admin"
+	"github.com/nuvola-fleet/ledger/internal/lab/jobtest"
 	"github.com/nuvola-fleet/ledger/internal/lab/remnants"
 	"github.com/nuvola-fleet/ledger/ledgertest"
 	"github.com/nuvola-fleet/ledger/objectstore"
@@ -105,19 +106,19 @@ func (s *comparedSource) applyRandomOperation(random *rand.Rand, step int) {
 	}
 	switch random.IntN(24) {
 	case 0:
-		recordErasure(employees.EraseRecord(ctx, db, key), s.emails, false, 0)
+		recordErasure(employees.EraseRecord(ctx, db, key, jobtest.WithNewID()), s.emails, false, 0)
 	case 1:
-		recordErasure(employees.EraseHistory(ctx, db, key), s.emails, false, 1)
+		recordErasure(employees.EraseHistory(ctx, db, key, jobtest.WithNewID()), s.emails, false, 1)
 	case 2:
-		recordErasure(companies.EraseParent(ctx, db, key.Tenant), s.emails, true, 0)
+		recordErasure(companies.EraseParent(ctx, db, key.Tenant, jobtest.WithNewID()), s.emails, true, 0)
 	case 3:
-		recordErasure(db.EraseHistory(ctx, getRawKey(key)), s.tokens, false, 1)
+		recordErasure(db.EraseHistory(ctx, getRawKey(key), jobtest.WithNewID()), s.tokens, false, 1)
 	case 4:
-		recordErasure(db.EraseRange(ctx, ledger.KeyRange{Prefix: key.Tenant}), s.tokens, true, 0)
+		recordErasure(db.EraseRange(ctx, ledger.KeyRange{Prefix: key.Tenant}, jobtest.WithNewID()), s.tokens, true, 0)
 	case 5:
-		mustSucceed(t, logins.EraseStream(ctx, db, key.Tenant))
+		mustSucceed(t, logins.EraseStream(ctx, db, key.Tenant, jobtest.WithNewID()))
 	case 6:
-		mustSucceed(t, drafts.DropTable(ctx, db))
+		mustSucceed(t, drafts.DropTable(ctx, db, jobtest.WithNewID()))
 	case 7, 8:
 		time.Sleep(40 * time.Minute)
 		mustSucceed(t, db.ApplyRetention(ctx))
@@ -225,7 +226,7 @@ func (s *comparedSource) compareRestore(store objectstore.Store, states map[ledg
 		requireNoRemnants(t, store, strings.Join(s.erasedValues, "|"))
 	}
 	for _, key := range listEmployeeKeys() {
-		mustSucceed(t, errors.Join(employees.EraseRecord(t.Context(), restored, key), restored.EraseKey(t.Context(), getRawKey(key))))
+		mustSucceed(t, errors.Join(employees.EraseRecord(t.Context(), restored, key, jobtest.WithNewID()), restored.EraseKey(t.Context(), getRawKey(key), jobtest.WithNewID())))
 	}
 	requireNoRemnants(t, store, `\d@test|token\d`)
 }

@@ -2,9 +2,10 @@ package admin_test
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"fmt"
-	"slices"
+	"regexp"
 	"strings"
 	"sync"
 	"testing"
@@ -17,7 +18,7 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/engine"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
-	"github.com/nuvola-fleet/ledger/internal/lab/knownbug"
+	"github.com/nuvola-fleet/ledger/internal/lab/jobtest"
 	"github.com/nuvola-fleet/ledger/internal/txn"
 	"github.com/nuvola-fleet/ledger/ledgertest"
 	"github.com/nuvola-fleet/ledger/objectstore/memstore"
@@ -109,8 +110,7 @@ func TestExportHasExpiryThatHeadDoesNotShowYet(t *testing.T) {
 	}
 }
 
-func TestCopyFromThirdReleaseExportReportsExpiry(t *testing.T) {
-	bug := knownbug.ExpectFailure(t, "earlier-export-hides-expiry")
+func TestCopyFromExportWithoutGapsReportsExpiry(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		db, chain := openDatabase(t, memstore.NewStore()), &exportChain{}
 		overwritten, expired, _ := appendEvent(t, db), appendEvent(t, db), appendEvent(t, db)
@@ -122,7 +122,6 @@ func TestCopyFromThirdReleaseExportReportsExpiry(t *testing.T) {
 		chain.addExport(t, db)
 		mustPutValue(t, db, "other", nil)
 		chain.addExport(t, db)
-		lines := slices.DeleteFunc(slices.Collect(strings.Lines(chain.files[0])), func(line string) bool { return strings.Contains(line, `"removal":"expired"`) })
 		listEvents := func(fullExport string) error {
 			_, imported := importIntoNewStore(t, fullExport, chain.files[1])
 			return getError(imported.GetRange(t.Context(), ledger.Query{Prefix: "log/", After: overwritten}))
@@ -130,9 +129,78 @@ func TestCopyFromThirdReleaseExportReportsExpiry(t *testing.T) {
 		if err := listEvents(chain.files[0]); !errors.Is(err, ledger.ErrHistoryUnavailable) {
 			t.Fatalf("err=%v with the full export of this release, expected ErrHistoryUnavailable", err)
 		}
-		if err := listEvents(strings.Join(lines, "")); !errors.Is(err, ledger.ErrHistoryUnavailable) {
-			mustSucceed(t, err)
-			bug.Errorf("the listing skips the expired append %q, expected ErrHistoryUnavailable", expired)
+		if err := listEvents(removeGaps(chain.files[0])); !errors.Is(err, ledger.ErrHistoryUnavailable) {
+			t.Errorf("err=%v, expected ErrHistoryUnavailable for the expired append %q", err, expired)
 		}
 	})
+}
+
+// removeGaps returns export as version 0.3 would have written it.
+func removeGaps(export string) string {
+	return regexp.MustCompile(`.*"removal":"expired".*\n|,"removal":"gap"`).ReplaceAllString(export, "")
+}
+
+func TestCopyFromExportWithoutGapsRefusesOnlyDoubtfulPositions(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		db := openDatabase(t, memstore.NewStore())
+		var keys []string
+		for range 3 {
+			keys = append(keys, appendEvent(t, db))
+			mustPutValue(t, db, keys[len(keys)-1], []byte("processed"))
+		}
+		export := exportDatabase(t, db, admin.ExportOptions{})
+		requireRefusedKeys(t, restoreDatabase(t, export), keys, 0)
+		requireRefusedKeys(t, restoreDatabase(t, removeGaps(export)), keys, 1)
+	})
+}
+
+// requireRefusedKeys requires ErrHistoryUnavailable after the first refusedCount of keys, and no error after the others.
+func requireRefusedKeys(t *testing.T, db *ledger.DB, keys []string, refusedCount int) {
+	t.Helper()
+	for index, key := range keys {
+		var expected error
+		if index < refusedCount {
+			expected = ledger.ErrHistoryUnavailable
+		}
+		if _, err := db.GetRange(t.Context(), ledger.Query{Prefix: "log/", After: key}); !errors.Is(err, expected) {
+			t.Errorf("after keys[%d]: err=%v, expected %v", index, err, expected)
+		}
+	}
+}
+
+func TestEveryCopyRefusesSamePositionsOfRawAppends(t *testing.T) {
+	for name, test := range map[string]struct {
+		removeAppends func(context.Context, *ledger.DB) error
+		refusedCount  int
+	}{
+		"expiry": {func(ctx context.Context, db *ledger.DB) error {
+			time.Sleep(2 * time.Hour)
+			return errors.Join(db.DeclareRetention("log/", ledger.Retention{MaxAge: time.Hour}), db.ApplyRetention(ctx))
+		}, 2},
+		"erasure": {func(ctx context.Context, db *ledger.DB) error {
+			return db.EraseRange(ctx, ledger.KeyRange{Prefix: "log/"}, jobtest.WithNewID())
+		}, 3},
+	} {
+		for _, hasHistory := range []bool{false, true} {
+			t.Run(fmt.Sprint(name, " history=", hasHistory), func(t *testing.T) {
+				synctest.Test(t, func(t *testing.T) {
+					database, backup, existingStore := ledgertest.NewDatabase(t), memstore.NewStore(), memstore.NewStore()
+					database.EnableStoreTime()
+					db, existing := database.OpenInstance().DB, openDatabase(t, existingStore)
+					keys := []string{appendEvent(t, db), appendEvent(t, db)}
+					backUpDatabase(t, db, backup, hasHistory)
+					keys = append(keys, appendEvent(t, db))
+					mustSucceed(t, test.removeAppends(t.Context(), db))
+					keys = append(keys, appendEvent(t, db))
+					backUpDatabase(t, db, backup, hasHistory)
+					export := exportDatabase(t, db, admin.ExportOptions{Prefix: "log/", History: hasHistory})
+					mustSucceed(t, getError(admin.ImportRecords(t.Context(), existingStore, strings.NewReader(export), admin.ImportOptions{})))
+					for _, copied := range []*ledger.DB{db, existing, restoreDatabase(t, export), restoreBackup(t, memstore.NewStore(), backup, restoreOptions)} {
+						requireRefusedKeys(t, copied, keys, test.refusedCount)
+						requireRefusedKeys(t, restoreDatabase(t, exportDatabase(t, copied, admin.ExportOptions{})), keys, test.refusedCount)
+					}
+				})
+			})
+		}
+	}
 }

@@ -5,6 +5,7 @@ import (
 	"testing/synctest"
 
 	"github.com/nuvola-fleet/ledger/admin"
+	"github.com/nuvola-fleet/ledger/internal/lab/jobtest"
 	"github.com/nuvola-fleet/ledger/objectstore/memstore"
 )
 
@@ -17,9 +18,9 @@ func TestIncrementPassesOnErasureOfEntriesBelowEarlierFloor(t *testing.T) {
 			putEmployee(t, db, accountKey{"acme", name}, employee{name + "@test", "editor"})
 		}
 		chain.addExport(t, db)
-		mustSucceed(t, employees.EraseRecord(t.Context(), db, accountKey{"acme", "eve"}))
+		mustSucceed(t, employees.EraseRecord(t.Context(), db, accountKey{"acme", "eve"}, jobtest.WithNewID()))
 		chain.addExport(t, db)
-		mustSucceed(t, employees.EraseHistory(t.Context(), db, accountKey{"acme", "ada"}))
+		mustSucceed(t, employees.EraseHistory(t.Context(), db, accountKey{"acme", "ada"}, jobtest.WithNewID()))
 		chain.addExport(t, db)
 		store, restored := importIntoNewStore(t, chain.files...)
 		requireNoRemnants(t, store, "(ada|eve)-secret")

@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -11,6 +12,7 @@ import (
 	"github.com/nuvola-fleet/ledger"
 	"github.com/nuvola-fleet/ledger/internal/base/background"
 	"github.com/nuvola-fleet/ledger/internal/engine/removal"
+	"github.com/nuvola-fleet/ledger/internal/format/streams"
 	"github.com/nuvola-fleet/ledger/internal/format/tree"
 	"github.com/nuvola-fleet/ledger/internal/partition/bulk"
 	"github.com/nuvola-fleet/ledger/objectstore"
@@ -68,19 +70,24 @@ func (j *restoreJob) openChain(ctx context.Context, partIndex int) (*exportChain
 // restorePart needs no earlier check of its input, because nothing is visible before all parts are stored.
 func (j *restoreJob) restorePart(ctx context.Context, partIndex int) (part restoredPart, err error) {
 	partition, _, _ := j.findPartition(partIndex)
-	writer := partition.NewPartWriter(ctx, j.plan.getKeys(partIndex, partIndex+1))
+	keys := j.plan.getKeys(partIndex, partIndex+1)
+	writer := partition.NewPartWriter(ctx, keys)
 	defer writer.Close()
 	var bounds historyBounds
-	expiries := expiryFilter{string(j.plan.Parts[partIndex].Start)}
 	chain, err := j.openChain(ctx, partIndex)
 	if err == nil {
-		bounds, err = chain.mergeIncrements(ctx, func(version tree.Entry) error {
-			if !expiries.addVersion(version) && chain.isRemovedKey(version) {
-				return nil
+		lastKey := ""
+		loadVersion := chain.selectLoadedVersions(func(version tree.Entry) error {
+			if streams.IsMarkerKey(version.Key) && !keys.ContainsKey(version.Key) { // A possibleGap can extend into the next part.
+				if version.Key = findLastMarkerKey(streams.GetPrefix(version.Key), keys.End); version.Key <= lastKey {
+					return nil
+				}
 			}
-			part.RecordCount++
+			part.RecordCount, lastKey = part.RecordCount+1, version.Key
 			return writer.AddVersion(version)
-		}, ignoreRecord)
+		})
+		bounds, err = chain.mergeIncrements(ctx, loadVersion, ignoreRecord)
+		err = cmp.Or(err, loadVersion(tree.Entry{}))
 	}
 	if header := bounds.onlyHeader; err == nil && (header == nil || header.getOrigin() != j.header.getOrigin()) {
 		err = fmt.Errorf("%w: it belongs to another backup", ledger.ErrCorrupt)

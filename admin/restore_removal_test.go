@@ -16,6 +16,7 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
 	"github.com/nuvola-fleet/ledger/internal/format/tree"
+	"github.com/nuvola-fleet/ledger/internal/lab/jobtest"
 	"github.com/nuvola-fleet/ledger/internal/read"
 	"github.com/nuvola-fleet/ledger/ledgertest"
 	"github.com/nuvola-fleet/ledger/objectstore"
@@ -47,7 +48,7 @@ func TestRestoredIndexOmitsNoRecordOfAnEarlierTime(t *testing.T) {
 		}
 		chain.addExport(t, db)
 		putEmployee(t, db, ada, employee{"ada@test", "editor"})
-		mustSucceed(t, employees.EraseRecord(t.Context(), db, eve))
+		mustSucceed(t, employees.EraseRecord(t.Context(), db, eve, jobtest.WithNewID()))
 		for range 2 {
 			chain.addExport(t, db)
 			if _, restored := importIntoNewStore(t, chain.files...); listAdmins(restored) != listAdmins(db) {
@@ -87,8 +88,8 @@ func TestRestoreKeepsEndedEntriesInAllPartitionsOfErasedIndex(t *testing.T) {
 		manager := e.GetResolver().Partitions
 		view, err := manager.LoadHead(t.Context(), start, manager.RequireFresh())
 		mustSucceed(t, err)
-		mustSucceed(t, manager.SplitHead(t.Context(), view, []string{start}))
-		mustSucceed(t, employees.EraseRecord(t.Context(), db, accountKey{"acme", "eve"}))
+		mustSucceed(t, manager.Maintenance.SplitHead(t.Context(), view, []string{start}))
+		mustSucceed(t, employees.EraseRecord(t.Context(), db, accountKey{"acme", "eve"}, jobtest.WithNewID()))
 		for range 2 {
 			chain.addExport(t, db)
 			backUpDatabase(t, db, backup, true)
@@ -120,7 +121,7 @@ func TestIncrementPassesOnErasuresWhoseFloorsAreJoined(t *testing.T) {
 			chain.addExport(t, db)
 		}
 		for index := range joinedErasureCount {
-			mustSucceed(t, db.EraseRange(t.Context(), ledger.KeyRange{Prefix: fmt.Sprintf("user/%03d/erased/", index)}))
+			mustSucceed(t, db.EraseRange(t.Context(), ledger.KeyRange{Prefix: fmt.Sprintf("user/%03d/erased/", index)}, jobtest.WithNewID()))
 		}
 		chain.addExport(t, db)
 		store, restored := importIntoNewStore(t, chain.files...)
@@ -131,7 +132,7 @@ func TestIncrementPassesOnErasuresWhoseFloorsAreJoined(t *testing.T) {
 		}
 		store, restored = importIntoNewStore(t, chain.files[0], chain.files[1], convertToThirdRelease(chain.files[2]))
 		requireNoRemnants(t, store, "secret")
-		requireSameState(t, restored, db, admin.ExportOptions{})
+		requireSameData(t, restored, db, admin.ExportOptions{})
 	})
 }
 
@@ -149,7 +150,7 @@ func TestOnlyConsumersOfErasedStreamsAreRefusedUnderJoinedFloors(t *testing.T) {
 		mustSucceed(t, err)
 		commitWrites(t, db, appendEvents)
 		for index := range joinedErasureCount {
-			mustSucceed(t, db.EraseRange(ctx, ledger.KeyRange{Prefix: getPrefix(2 * index)}))
+			mustSucceed(t, db.EraseRange(ctx, ledger.KeyRange{Prefix: getPrefix(2 * index)}, jobtest.WithNewID()))
 		}
 		for stream := range 2 * joinedErasureCount {
 			events, err := db.GetRange(ctx, ledger.Query{Prefix: getPrefix(stream), After: consumed[stream].Key})
@@ -237,7 +238,7 @@ func TestErasureAfterRestoreWithoutHistoryLeavesNoIndexKey(t *testing.T) {
 		}
 		for _, files := range [][]string{chain.files, {joinExport(header, records, entries)}} {
 			store, restored := importIntoNewStore(t, files...)
-			mustSucceed(t, accounts.EraseRecord(ctx, restored, ada))
+			mustSucceed(t, accounts.EraseRecord(ctx, restored, ada, jobtest.WithNewID()))
 			requireNoRemnants(t, store, `[a-z]*@test`)
 		}
 	})
@@ -253,10 +254,10 @@ func TestRepeatedErasureFindsEntriesThatBackupSavedDuringTheFirst(t *testing.T) 
 		if len(entries) != 2 {
 			t.Fatalf("entries=%q, expected a value and a tombstone", entries)
 		}
-		mustSucceed(t, accounts.EraseRecord(ctx, db, ada))
+		mustSucceed(t, accounts.EraseRecord(ctx, db, ada, jobtest.WithNewID()))
 		header, _, records := splitExport(exportDatabase(t, db, admin.ExportOptions{History: true}))
 		store, restored := importIntoNewStore(t, joinExport(header, records, entries))
-		mustSucceed(t, accounts.EraseRecord(ctx, restored, ada))
+		mustSucceed(t, accounts.EraseRecord(ctx, restored, ada, jobtest.WithNewID()))
 		requireNoRemnants(t, store, "ada@test")
 	})
 }
@@ -291,7 +292,7 @@ func TestIncrementErasesNoVersionThatFollowsAStub(t *testing.T) {
 		db, chain := openDatabase(t, loadRecords(t, recordCount, useSmallThresholds), useSmallThresholds), &exportChain{options: admin.ExportOptions{History: true}}
 		key := newRecord(0).Key
 		mustPutValue(t, db, key, []byte("second"))
-		mustSucceed(t, db.EraseHistory(t.Context(), key))
+		mustSucceed(t, db.EraseHistory(t.Context(), key, jobtest.WithNewID()))
 		for index := range recordCount {
 			mustPutValue(t, db, newRecord(index).Key, []byte("third"))
 		}

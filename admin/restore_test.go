@@ -115,11 +115,11 @@ func TestKeyFloorSurvivesSplitMergeAndExport(t *testing.T) {
 		checkFloor("one head", openDatabase(t, store))
 
 		manager, view := loadView(t, openDatabase(t, store), "z")
-		mustSucceed(t, manager.SplitHead(ctx, view, []string{keyrange.UserNamespace + "m"}))
+		mustSucceed(t, manager.Maintenance.SplitHead(ctx, view, []string{keyrange.UserNamespace + "m"}))
 		checkFloor("split", openDatabase(t, store))
 
 		manager, view = loadView(t, openDatabase(t, store), "z")
-		mustSucceed(t, manager.MergeHead(ctx, view))
+		mustSucceed(t, manager.Maintenance.MergeHead(ctx, view))
 		if _, merged := loadView(t, openDatabase(t, store), "z"); merged.Keys.Start == view.Keys.Start {
 			t.Fatalf("key z is still in the head at %q, expected a merge", view.Keys.Start)
 		}

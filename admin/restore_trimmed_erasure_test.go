@@ -12,6 +12,7 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/engine"
 	"github.com/nuvola-fleet/ledger/internal/engine/removal"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
+	"github.com/nuvola-fleet/ledger/internal/lab/jobtest"
 	"github.com/nuvola-fleet/ledger/ledgertest"
 	"github.com/nuvola-fleet/ledger/objectstore/memstore"
 )
@@ -52,7 +53,7 @@ func TestRestoreDropsOnlyVersionsThatSourceHasTrimmed(t *testing.T) {
 				}
 				commitWrites(t, db, func(tx *ledger.Tx) { tx.DeleteValue("retained/deleted") })
 				if hasLaterErasure { // It raises MaxPurgedTimestamp above the value that is kept.
-					mustSucceed(t, db.EraseHistory(t.Context(), "unlimited"))
+					mustSucceed(t, db.EraseHistory(t.Context(), "unlimited", jobtest.WithNewID()))
 				}
 				chain.addExport(t, db)
 				backUpDatabase(t, db, backup, true)

@@ -16,6 +16,7 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/engine"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
+	"github.com/nuvola-fleet/ledger/internal/lab/jobtest"
 	"github.com/nuvola-fleet/ledger/internal/read"
 	"github.com/nuvola-fleet/ledger/objectstore"
 	"github.com/nuvola-fleet/ledger/objectstore/memstore"
@@ -58,7 +59,7 @@ func TestTenantRestoreInRestoredDatabaseOmitsNoIndexEntry(t *testing.T) {
 				timestamp := deleteManifests(t, db).Timestamp
 				commitWrites(t, db, func(tx *ledger.Tx) { owners.PutRecord(tx, "acme", "editor") })
 				chain.addExport(t, db)
-				mustSucceed(t, owners.EraseRecord(t.Context(), db, "globex"))
+				mustSucceed(t, owners.EraseRecord(t.Context(), db, "globex", jobtest.WithNewID()))
 				chain.addExport(t, db)
 				chain.addExport(t, db)
 				requireExactRestore := func(db *ledger.DB, options table.RestoreOptions) {

@@ -31,8 +31,8 @@ func (v trimmedValues) containsVersion(version, next tree.Entry) bool {
 	switch _, _, isAppend := head.ParseAppendKey(version.Key); {
 	case !version.IsTombstone() || version.Flags&head.FlagErased != 0:
 		return hasEnded && version.Timestamp <= v.maxTimestamp
-	case isAppend && version.Flags&head.FlagExpired != 0:
-		// A consumer learns from an expiry that it has missed an append, so it stays unless a trimmed value may follow it.
+	case isAppend:
+		// The tombstone may start its stream, so it stays unless a trimmed value may follow it.
 		return hasEnded && next.Timestamp <= v.maxTimestamp
 	}
 	return version.Timestamp <= v.floor.Timestamp

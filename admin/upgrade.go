@@ -2,10 +2,15 @@ package admin
 
 import (
 	"context"
+	"fmt"
 
 	"github.com/nuvola-fleet/ledger"
 	"github.com/nuvola-fleet/ledger/internal/engine"
 	"github.com/nuvola-fleet/ledger/internal/format/codec"
+	"github.com/nuvola-fleet/ledger/internal/format/head"
+	"github.com/nuvola-fleet/ledger/internal/migration"
+	"github.com/nuvola-fleet/ledger/internal/partition/directory"
+	"github.com/nuvola-fleet/ledger/internal/txn"
 )
 
 // FormatStatus is the result of [GetFormatStatus]. An upgrade is pending while the versions differ.
@@ -13,19 +18,44 @@ type FormatStatus struct {
 	DatabaseVersion int `json:"database_version"`
 	// LibraryVersion is the storage format that this release writes.
 	LibraryVersion int `json:"library_version"`
+	// IsFinalizing means that a call of [FinalizeUpgrade] is running or was interrupted. No rollback is possible.
+	IsFinalizing bool `json:"is_finalizing,omitempty"`
 }
 
 // GetFormatStatus returns the storage format of the database.
 func GetFormatStatus(ctx context.Context, db *ledger.DB) (FormatStatus, error) {
 	e := engine.UnwrapHandle(db)
 	format := e.GetResolver().Partitions.Directory.Format
-	err := e.RunOperation(ctx, "get_format_status", format.RefreshState)
-	return FormatStatus{format.GetVersion(), codec.FormatVersion}, err
+	err := e.RunOperation(ctx, "get_format_status", format.ReloadMarker)
+	stage := format.GetStage()
+	return FormatStatus{format.GetVersion(), codec.FormatVersion, stage > directory.StagePending && stage < directory.StageComplete}, err
 }
 
-// FinalizeUpgrade lets all instances write the storage format of this release. Instances of a release that cannot
-// read that format then fail with ledger.ErrNewerFormat. It cannot be undone. It does nothing if no upgrade is pending.
+// FinalizeUpgrade converts the database to the storage format of this release, while its instances keep running. Instances
+// of earlier releases then fail with ledger.ErrNewerFormat, and none of their writes commits. It cannot be undone.
+//
+// It takes two PUTs per partition. After an error, call it again. It does nothing if no upgrade is pending.
 func FinalizeUpgrade(ctx context.Context, db *ledger.DB) error {
 	e := engine.UnwrapHandle(db)
-	return e.RunOperation(ctx, "finalize_upgrade", e.GetResolver().Partitions.Directory.Format.FinalizeUpgrade)
+	return e.RunUnboundedOperation(ctx, "finalize_upgrade", func(ctx context.Context) error { return migration.FinalizeUpgrade(ctx, e) })
+}
+
+// DeclareLegacyIdempotencyPrefix makes the idempotency records of version 0.1 replay, for
+// every call whose ledger.WithIdempotencyPrefix starts with prefix. Exports and backups carry the declaration.
+//
+// That version stored a record as the ordinary key prefix + idempotency key, so Ledger cannot tell it from another
+// value. Until its prefix is declared, a call that finds such a key gets ledger.ErrIdempotencyKeyReused. Declare
+// a prefix only if no ordinary key of that version can equal the prefix and key of such a call.
+func DeclareLegacyIdempotencyPrefix(ctx context.Context, db *ledger.DB, prefix string) error {
+	if prefix == "" {
+		return fmt.Errorf("%w: the idempotency prefix is empty; records without a prefix need no declaration", ledger.ErrInvalidArgument)
+	}
+	e := engine.UnwrapHandle(db)
+	return e.RunStep(ctx, "declare_legacy_prefix", func(ctx context.Context) error {
+		_, err := e.GetRunner().RunTransaction(ctx, nil, func(t *txn.Transaction) error {
+			t.AddWrite(head.Write{Operation: head.OperationPut, Key: txn.GetLegacyDeclarationKey(prefix)})
+			return nil
+		})
+		return err
+	})
 }

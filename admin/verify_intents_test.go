@@ -12,6 +12,7 @@ import (
 
 	"github.com/nuvola-fleet/ledger"
 	"github.com/nuvola-fleet/ledger/admin"
+	"github.com/nuvola-fleet/ledger/internal/lab/jobtest"
 	"github.com/nuvola-fleet/ledger/objectstore/memstore"
 )
 
@@ -67,7 +68,7 @@ func TestVerifyNamesDamagedSideObjects(t *testing.T) {
 		mustPutValue(t, source, "key", nil)
 		store, db := importIntoNewStore(t, exportDatabase(t, source, admin.ExportOptions{}))
 		exportDatabase(t, db, admin.ExportOptions{})
-		mustSucceed(t, db.EraseKey(t.Context(), "key"))
+		mustSucceed(t, db.EraseKey(t.Context(), "key", jobtest.WithNewID()))
 		pattern, checkedCount := regexp.MustCompile(`^imports/|/(registry|origin|sweep-schedule)$`), 0
 		for _, object := range listObjects(t, store) {
 			if pattern.MatchString(object.Name) {

@@ -57,7 +57,7 @@ func TestVerifyNamesEveryDamagedObject(t *testing.T) {
 	var previousBody []byte
 	var values []string
 	for _, info := range listObjects(t, store) {
-		if info.Name == "probe" || info.Name == "descriptor-created" || strings.HasPrefix(info.Name, "imports/") {
+		if info.Name == "probe" || info.Name == "descriptor-created" || strings.HasPrefix(info.Name, "imports/") || strings.HasSuffix(info.Name, "/last-loaded-timestamp") {
 			continue
 		}
 		object, err := store.GetObject(t.Context(), info.Name, objectstore.NoETag)

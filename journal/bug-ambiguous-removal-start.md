@@ -1,5 +1,7 @@
 # A removal cannot always tell that its first read followed its repetition
 
+**Outcome.** Fixed for removals and drops, which are [jobs](jobs.md). Open for tenant imports and restores. The rest of this file describes version 0.4.
+
 **Partly open.** Found by model-run reviews of the [fixes for stalled removals](bug-command-stalls-in-open.md).
 
 **How it showed.** An erasure, or a tenant's deletion, import or restore, stalled before its first read. Its repetition succeeded, and a client wrote. The first call resumed and replaced that commit.

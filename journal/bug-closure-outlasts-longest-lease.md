@@ -1,6 +1,6 @@
 # A closure above 16 s can starve
 
-**Open.** It is the remainder of [the slow closure](bug-slow-closure.md), which an independent model-run test of store-only commits found.
+It is the remainder of [the slow closure](bug-slow-closure.md), which an independent model-run test of store-only commits found.
 
 **How it shows.** A closure of 25 s reads a key that gets one add per second. It runs until its deadline, and gets `ErrRetryable`. Nothing is applied.
 
@@ -12,3 +12,7 @@
 A process that is paused for minutes in a closure, and then dies in its next run, would also block its keys for minutes. That moves the failure from one slow call to all writers of its keys, so it was discarded.
 
 **Test.** `TestClosureAboveLongestLeaseCommitsBesideWriter` is an expected failure.
+
+## How it ended
+
+Not fixed. It is a [documented limit](../docs/limits.md#refusals-by-design), and its tests now require the refusal.

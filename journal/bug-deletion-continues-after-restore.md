@@ -1,5 +1,7 @@
 # A deletion continued after a restore, and left half of the tenant
 
+**Outcome.** Fixed: a restore first finishes the [job](jobs.md) of the deletion, and no earlier release runs beside a job. The rest of this file describes version 0.4.
+
 **Found by** an independent model-run test of operator tools.
 
 **How it showed.** `delete-parent` was paused between its transactions, and `restore-parent` brought all 1,000 records back. The deletion resumed, deleted 580 of them and a later commit, and succeeded.

@@ -1,6 +1,6 @@
 # A copy from an earlier release's full export skips expired appends
 
-**Open.** A model-run fuzzer of backups with mixed releases gave the lead: three listings were answered in a copy, and refused in its source.
+A model-run fuzzer of backups with mixed releases gave the lead: three listings were answered in a copy, and refused in its source.
 
 **How it shows.** An append is overwritten, and later ones expire. fa7faaa then takes the full export or first backup, without history. In the copy, a listing after the overwritten
 append skips the expired ones instead of returning `ErrHistoryUnavailable`. Increments of this release do not change that. No value is lost.
@@ -16,3 +16,9 @@ and answered in the second. The full export of fa7faaa has only values, so both 
   As the lines of a full export, fa7faaa would take them for replaced keys. Neither helps a chain without an increment of this release.
 
 **Test.** `TestCopyFromThirdReleaseExportReportsExpiry` is an expected failure.
+
+## How it ended
+
+Fixed in version 0.5, by refusing. A full export now says that it has all gaps. In any other, an expired append must precede the write of every remaining value of its stream, so the import puts a gap there.
+That is far narrower than the rejected rule: a queue whose jobs are rewritten in time loses only its first position. Exports of version 0.4 cannot be told from those of 0.3, and get the gap too.
+`TestCopyFromExportWithoutGapsReportsExpiry` passes.

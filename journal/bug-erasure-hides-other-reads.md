@@ -13,7 +13,7 @@ fell below the floor in the other head.
 
 **Cost.** One status lookup, and at most one PUT, for each such attempt.
 
-## What is open
+## What stayed open in version 0.4
 
 An erasure of a record raises a floor over each whole index. An earlier listing of that index, or an earlier lookup that finds nothing, then gets
 `ErrHistoryUnavailable`, also for another tenant. So does a feed or an earlier listing whose range includes an erased tenant.
@@ -30,3 +30,7 @@ succeeded, the refusal would identify the erased value, so the store would still
 **Tried.** Unique values can get the 11-bit fingerprint that other index values have, with one condition less in `SetEntryFingerprint`. The expected failure then passes, and no other removal or scenario test fails.
 It was discarded. Colliding values are still refused, and with a list of 100 candidate addresses the fingerprint would single out the erased one about 95% of the time.
 That trades a part of the erasure for availability, whereas the refusal is never a wrong answer.
+
+## How it ended
+
+Not fixed. It is a [documented limit](../docs/limits.md#refusals-by-design), and its tests now require the refusal.

@@ -1,16 +1,23 @@
 # Another tenant's large intent disables the owners' barriers
 
-**Status.** Open. No fix was attempted, because time ran out for a safe one.
+**Status.** Fixed.
 
 **Found by** an independent model-run test of the fix for [large intents](bug-large-intent-stops-reads.md), which introduced it.
 
 **Symptom.** Four members ran read transactions of three busy keys in three partitions. Another tenant's transactions of 900 KB on other keys raised
 their median from 366 to 752 ms in one run, and from 333 to 574 ms in another. No call failed.
 
-**Cause** (from the code). The reply to a barrier's release has all intents of the head. With over 256 KiB of large intents it has no view,
-so the read continues with rounds and stored barriers.
+**Cause** (from the code). The reply to a barrier's release had all intents of the head. With over 256 KiB of large intents it had no view,
+so the read continued with rounds and stored barriers.
 
-**Rejected fixes.** Whole intents in that reply would exhaust memory again. Intents trimmed to the barrier's keys could give wrong answers,
-because the search for a cut may use the sample for other keys, also in the previous release.
+**Fix.** Both replies of a barrier have all statuses and all small intents, as before, but of a large intent only the part in the span of the
+barrier's keys. The owner takes those keys from the placed barrier, so no message changes.
 
-**Test.** `TestReleaseOfBarrierReturnsViewBesideLargeIntent` is the expected failure.
+**Wrong guess.** That fix was first rejected, because the search for a cut might use the sample for other keys. It cannot: trimming an intent shrinks
+`PartialView.IntentKeys`, and `canPin` refuses a view for keys outside that range, in version 0.4 too.
+
+**Rejected fixes.** Whole intents in the reply would exhaust memory again. Keys in the release message would make an owner of version 0.4 refuse it.
+
+**Limit.** A view has one range of complete intents. If over 256 KiB of a large intent lie between two keys of one read in one head, that read still uses rounds.
+
+**Test.** `TestReleaseOfBarrierReturnsViewBesideLargeIntent`. The medians above were not measured again.

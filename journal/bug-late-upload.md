@@ -39,10 +39,15 @@ The first version could [install a placeholder](bug-placeholder-installed-as-nod
 
 **Test.** `TestPausedEditStoresNoErasedValue` failed before the fix.
 
-## What is open
+## What stayed open in version 0.4
 
 - A process of an earlier release reserves no name, and no other process can make its PUT fail. `TestStoreHasNoValueAfterItsErasure` is an expected failure.
 - A paused caller can post a committed call to an outbox or mailbox again. `TestFullGarbageCollectionRemovesLateMailboxCall` marks that as an expected failure.
   A late intent can name an erased key, and an import that created no database can store a late node. Reservations for these were not built: the first two would add round trips to commits.
 
 A process that survives removes its own upload. For one that dies, the sweeps after 15 minutes and a day do so, and `gc --full` at any later time.
+
+## How it ended
+
+In version 0.5 the scheduled sweeps never end. After the one at a day, the interval equals the age of the erasure, up to 32 days. A daily sweep would read the objects of every head that ever had an erasure each day.
+`TestUploadOfAnyDelayIsRemovedWithoutOperator` releases an upload after 0, 3 and 100 days. That an upload exists until the next sweep is a documented limit.

@@ -1,5 +1,7 @@
 # A removal deleted a part of an import by an earlier release
 
+**Outcome.** Fixed: a [job](jobs.md) deletes exactly the values up to its cutoff, and no earlier release runs beside it. The rest of this file describes version 0.4.
+
 **Found by** an independent model-run test of the recent fixes of removals.
 
 **How it showed.** The removal of 3 rows was paused before its first commit, and fa7faaa imported 57 more. The removal resumed and left 39. `EraseStream` succeeded, and a tenant's removal returned `ErrConcurrentWrite`.

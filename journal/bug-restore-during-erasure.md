@@ -1,5 +1,7 @@
 # A tenant restore during an erasure brought the record back
 
+**Outcome.** Fixed: the cutoff of the [job](jobs.md) identifies the retained version, and a restore first finishes the erasure. The rest of this file describes version 0.4.
+
 **Found by** an independent model-run test of operator tools.
 
 **Symptom.** `restore-parent` started within a second after `table erase`. Both succeeded, and the erased value was current.

@@ -1,5 +1,7 @@
 # A slow removal is refused as concurrent
 
+**Outcome.** Fixed for removals and drops, which are [jobs](jobs.md). Open for tenant imports and restores. The rest of this file describes version 0.4.
+
 **Fixed** for a store whose clock is behind, and **open** for one that reports no time.
 
 **Found by** an independent model-run test of 9d90aad.

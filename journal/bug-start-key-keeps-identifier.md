@@ -1,6 +1,6 @@
 # A start key keeps an identifier
 
-**Open.** Found by an independent model-run review of the promises.
+Found by an independent model-run review of the promises.
 
 **How it shows.** A partition of raw keys splits between `user/adalovelace/email` and `user/adalovelace/phone`. After `EraseRange` of `user/`, the user name is still in the start key.
 `TestErasureLeavesNoIdentifierInStartKey` is the expected failure.
@@ -21,3 +21,7 @@ The rule also leaves `adalovelace/email` and `user:adalovelace:email` as they ar
 Tables have a structure, and their start keys end inside the first identifier. See [removing data](removing-data.md#start-keys).
 
 An export and an import into a new database choose new start keys from the remaining data.
+
+## How it ended
+
+Fixed in version 0.5: [an erasure removes the start key](erasing-start-keys.md). That it needs opaque IDs was a wrong guess.

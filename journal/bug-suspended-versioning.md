@@ -15,3 +15,8 @@ Ledger still cannot know of versions if no instance of this release has written 
 **Rejected.** `GetBucketVersioning` needs a permission that Ledger does not ask for. The version ID `null` does not prove that older versions exist.
 
 **Cost.** One GET per erasure, and on a versioned bucket one PUT per instance. Erasures return `ErrVersionedBucket` until an operator deletes the marker.
+
+## How it ended
+
+In version 0.5 each erasure on S3 calls `GetBucketVersioning`. If versioning is suspended, it lists the object versions under the prefix, once per process, and a refused listing counts as a version.
+Without the permission for the first call, the earlier behaviour remains. `TestErasureFindsVersionsOfSuspendedBucket` uses a mock; this was not run against S3 or MinIO.

@@ -1,5 +1,7 @@
 # The deletion of a large tenant blocks other tenants' writes
 
+**Outcome.** Fixed: the [job](jobs.md) always deletes in batches. The rest of this file describes version 0.4.
+
 **Open.** One attempt was discarded.
 
 **Found by** the model that [built the deletion](tenant-operations.md#deleting-a-parent).

@@ -1,6 +1,6 @@
 # After a tenant's move, a consumer can still skip removed events
 
-**Open.** **Found by** a model-run review of [the fix for expired events](bug-tenant-move-hides-expiry.md), and an independent model-run test of moved logs.
+**Found by** a model-run review of [the fix for expired events](bug-tenant-move-hides-expiry.md), and an independent model-run test of moved logs.
 
 **How it shows.** A listing with a position from before the move skips removed events, where the source returns `ErrHistoryUnavailable`. No value is lost.
 
@@ -18,3 +18,8 @@
 
 An independent test showed two more silent skips, which come from [omitting an expiry below a floor](bug-imported-expiry-disables-refusal.md), and have no test of their own. No fix was tried.
 In one, the tenant passed through a database that had been restored before it had the tenant. In the other, the destination had erased that stream, and the tenant arrived in two imports.
+
+## How it ended
+
+Fixed in version 0.5 by [the rule for positions](stream-positions.md). `TestMovedLogReportsRemovalsOnEveryRoute`, `TestMovedLogReportsExpiriesBeforePartialImport` and `TestUnfinishedImportSkipsNoExpiredEvent` pass.
+The trim during an export has no test: the export then lacks a start, which refuses.

@@ -124,6 +124,8 @@ The simulation runs no collection for a kill after a Freeze or an Absorb, so it 
 
 ## Start keys
 
+Version 0.5 [built the first option](erasing-start-keys.md) as well.
+
 Eight writers of one index value made a split between two of its entries, and the value stayed in the descriptor after its erasure.
 
 | Option | Verdict |

@@ -8,6 +8,7 @@ import (
 	"github.com/nuvola-fleet/ledger"
 	"github.com/nuvola-fleet/ledger/internal/format/codec"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
+	"github.com/nuvola-fleet/ledger/internal/lab/jobtest"
 	"github.com/nuvola-fleet/ledger/table"
 )
 
@@ -70,7 +71,7 @@ func TestParentWithUnlistedEntriesAboveTransactionSizeIsRemoved(t *testing.T) {
 					s, removeParent, indexCount = newLongValueSchema("name"), Orgs.DeleteParent, 2
 					requireSuccess(t, s.buildNameIndex(t.Context(), db))
 				}
-				requireSuccess(t, removeParent(t.Context(), db, getOrg(0)))
+				requireSuccess(t, removeParent(t.Context(), db, getOrg(0), jobtest.WithNewID()))
 				if records := requireResult(s.agents.LoadRange(t.Context(), db, table.Query{}))(t); len(records) != 1 || records[0].Key != otherKey {
 					t.Errorf("%d records remain, expected only %v", len(records), otherKey)
 				}

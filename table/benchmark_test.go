@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/nuvola-fleet/ledger"
+	"github.com/nuvola-fleet/ledger/internal/lab/jobtest"
 	"github.com/nuvola-fleet/ledger/ledgertest"
 	"github.com/nuvola-fleet/ledger/objectstore/faultstore"
 	"github.com/nuvola-fleet/ledger/table"
@@ -78,7 +79,7 @@ func TestFeaturesAtScale(t *testing.T) {
 			return 0
 		})
 		measureFeature("drop", 1, func(db *ledger.DB) int {
-			requireSuccess(t, s.agents.DropIndex(t.Context(), db, "name"))
+			requireSuccess(t, s.agents.DropIndex(t.Context(), db, "name", jobtest.WithNewID()))
 			return len(requireResult(s.agents.ListIndexes(t.Context(), db))(t))
 		})
 	})

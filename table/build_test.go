@@ -18,6 +18,7 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/engine"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/format/tree"
+	"github.com/nuvola-fleet/ledger/internal/lab/jobtest"
 	"github.com/nuvola-fleet/ledger/internal/read"
 	"github.com/nuvola-fleet/ledger/objectstore/faultstore"
 	"github.com/nuvola-fleet/ledger/table"
@@ -70,7 +71,7 @@ func TestSchemaChangesBesideConcurrentWriters(t *testing.T) {
 			requireSuccess(t, s.buildNameIndex(t.Context(), db))
 			s.requireConsistentIndexes(t, db, 1)
 			for range 2 {
-				requireSuccess(t, s.agents.DropIndex(t.Context(), db, "tag"))
+				requireSuccess(t, s.agents.DropIndex(t.Context(), db, "tag", jobtest.WithNewID()))
 				requireSuccess(t, s.byTag.BuildIndex(t.Context(), db, table.BuildOptions{RebuildDropped: true}))
 				s.requireConsistentIndexes(t, db, 2)
 			}
@@ -141,7 +142,9 @@ func listStoredStates(t *testing.T, db *ledger.DB) (states []table.IndexState) {
 func TestSchemaChangeResumesAfterCrashAtEveryStep(t *testing.T) {
 	const agentCount, orgCount = 6, 2
 	s := newSchema("staged name")
-	dropIndex := func(ctx context.Context, db *ledger.DB) error { return s.agents.DropIndex(ctx, db, "name") }
+	dropIndex := func(ctx context.Context, db *ledger.DB) error {
+		return s.agents.DropIndex(ctx, db, "name", jobtest.WithNewID())
+	}
 	for name, isDrop := range map[string]bool{"build": false, "drop": true} {
 		var seenStates []table.IndexState
 		for delay, isFinished := roundTrip/2, false; !isFinished; delay += roundTrip {
@@ -346,7 +349,7 @@ func TestReadersFollowDropAndRebuild(t *testing.T) {
 			readers = append(readers, d.openDatabase())
 			requireResult(methods[index/2](readers[index]))(t)
 		}
-		requireSuccess(t, s.agents.DropIndex(t.Context(), db, "name"))
+		requireSuccess(t, s.agents.DropIndex(t.Context(), db, "name", jobtest.WithNewID()))
 		requireSuccess(t, newSchema().putAgent(t, db, secondKey, agent{Name: "unindexed"}))
 		for index, read := range methods {
 			requireError(t, getError(read(readers[2*index])), table.ErrIndexNotReady)
@@ -376,7 +379,7 @@ func TestOtherDefinitionIsNotTrusted(t *testing.T) {
 		} {
 			requireError(t, err, table.ErrSchemaMismatch)
 		}
-		requireSuccess(t, errors.Join(s.agents.DropIndex(t.Context(), db, "name"), s.buildNameIndex(t.Context(), db)))
+		requireSuccess(t, errors.Join(s.agents.DropIndex(t.Context(), db, "name", jobtest.WithNewID()), s.buildNameIndex(t.Context(), db)))
 		requireResult(s.byName.LoadRecord(t.Context(), db, "AGENT-0"))(t)
 	})
 }

@@ -15,6 +15,7 @@ import (
 
 	"github.com/nuvola-fleet/ledger"
 	"github.com/nuvola-fleet/ledger/internal/base/background"
+	"github.com/nuvola-fleet/ledger/internal/catalog"
 	"github.com/nuvola-fleet/ledger/internal/format/codec"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
@@ -44,8 +45,8 @@ type BulkLoad struct {
 	recordFailure context.CancelCauseFunc
 
 	mutex   sync.Mutex
-	catalog *catalog
-	tables  map[*tableDeclaration]*boundTable
+	catalog *catalog.Catalog
+	tables  map[*catalog.TableDeclaration]*catalog.BoundTable
 	// sorters has the content of each partition, by its start key: a group, a table outside groups or an index.
 	sorters map[string]*bulk.Sorter
 	run     []stagedRecord
@@ -53,21 +54,21 @@ type BulkLoad struct {
 }
 
 type stagedRecord struct {
-	table      *boundTable
+	table      *catalog.BoundTable
 	key, value string
 }
 
 // NewBulkLoad returns an empty load of tables. The caller must call Close.
 func NewBulkLoad(options BulkLoadOptions, tables ...Declaration) *BulkLoad {
 	l := &BulkLoad{
-		options: options, catalog: &catalog{Format: catalogFormat, Version: 1, Tables: map[string]*storedTable{}},
-		tables: map[*tableDeclaration]*boundTable{}, sorters: map[string]*bulk.Sorter{},
+		options: options, catalog: &catalog.Catalog{Format: catalog.Format, Version: 1, Tables: map[string]*catalog.StoredTable{}},
+		tables: map[*catalog.TableDeclaration]*catalog.BoundTable{}, sorters: map[string]*bulk.Sorter{},
 	}
 	l.failure, l.recordFailure = context.WithCancelCause(context.Background())
 	l.sorts.SetLimit(min(maxSortWidth, runtime.GOMAXPROCS(0)))
 	// Index IDs are in the keys, so a load that resumes must assign the same.
 	for _, table := range slices.SortedStableFunc(slices.Values(tables), func(first, second Declaration) int {
-		return cmp.Compare(first.getDeclaration().name, second.getDeclaration().name)
+		return cmp.Compare(first.getDeclaration().Name, second.getDeclaration().Name)
 	}) {
 		if err := l.addTable(table.getDeclaration()); err != nil {
 			l.recordFailure(err)
@@ -89,12 +90,12 @@ func (t *Table[K, V]) StageRecord(load *BulkLoad, key K, value V) error {
 	return context.Cause(load.failure)
 }
 
-func (l *BulkLoad) addRecord(d *tableDeclaration, write head.Write) error {
+func (l *BulkLoad) addRecord(d *catalog.TableDeclaration, write head.Write) error {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	table := l.tables[d]
 	if err := l.failure.Err(); err != nil || table == nil {
-		return cmp.Or(err, fmt.Errorf("%w: table %q was not passed to NewBulkLoad", ledger.ErrInvalidArgument, d.name))
+		return cmp.Or(err, fmt.Errorf("%w: table %q was not passed to NewBulkLoad", ledger.ErrInvalidArgument, d.Name))
 	}
 	l.run = append(l.run, stagedRecord{table, write.Key, write.Value})
 	if l.runSize += (&tree.Entry{Key: write.Key, Value: write.Value}).GetSize(); l.runSize >= bulk.RunSize {
@@ -103,23 +104,23 @@ func (l *BulkLoad) addRecord(d *tableDeclaration, write head.Write) error {
 	return nil
 }
 
-func (l *BulkLoad) addTable(d *tableDeclaration) error {
-	if l.catalog.Tables[d.name] == nil {
-		l.catalog.addTable(d)
+func (l *BulkLoad) addTable(d *catalog.TableDeclaration) error {
+	if l.catalog.Tables[d.Name] == nil {
+		l.catalog.AddTable(d)
 	}
-	table, err := l.catalog.bindTable(d)
+	table, err := l.catalog.BindTable(d)
 	if err != nil {
 		return err
 	}
-	if len(table.unbuiltIndexes) > 0 {
-		return fmt.Errorf("%w: another declaration in the load lacks %v", ErrSchemaMismatch, table.unbuiltIndexes[0].indexDeclaration)
+	if len(table.UnbuiltIndexes) > 0 {
+		return fmt.Errorf("%w: another declaration in the load lacks %v", ErrSchemaMismatch, table.UnbuiltIndexes[0].IndexDeclaration)
 	}
 	addSorter := func(start string) {
 		l.sorters[start] = cmp.Or(l.sorters[start], &bulk.Sorter{Directory: l.options.TemporaryDirectory})
 	}
-	addSorter(table.prefix)
-	for _, index := range table.indexes {
-		addSorter(index.prefix)
+	addSorter(table.Prefix)
+	for _, index := range table.Indexes {
+		addSorter(index.Prefix)
 	}
 	l.tables[d] = table
 	return nil
@@ -145,19 +146,19 @@ func sortRecords(records []stagedRecord, sorters map[string]*bulk.Sorter) error 
 	}
 	for position, staged := range records {
 		table, record := staged.table, tree.Entry{Key: staged.key, Value: staged.value}
-		entries, err := table.computeEntries(table.indexes, record)
-		if err = cmp.Or(err, checkEntrySizes(entries)); err != nil {
+		entries, err := table.ComputeEntries(table.Indexes, record)
+		if err = cmp.Or(err, catalog.CheckEntrySizes(entries)); err != nil {
 			return err
 		}
-		encodedManifest := encodeManifest(table.newManifest(entries))
+		encodedManifest := catalog.EncodeManifest(table.NewManifest(entries))
 		if valueSize := max(len(record.Value), len(encodedManifest)); valueSize > ledger.MaxValueSize {
 			return fmt.Errorf("%w: the value or the index values of record %v of table %q have %d bytes, the limit is %d",
-				ledger.ErrTooLarge, table.describeKey(record.Key), table.name, valueSize, ledger.MaxValueSize)
+				ledger.ErrTooLarge, table.DescribeKey(record.Key), table.Name, valueSize, ledger.MaxValueSize)
 		}
 		// A record and its manifest are sorted as one entry, whose Timestamp is the size of the manifest.
-		addEntry(table.prefix, tree.Entry{Key: record.Key, Value: encodedManifest + record.Value, Timestamp: uint64(len(encodedManifest))})
+		addEntry(table.Prefix, tree.Entry{Key: record.Key, Value: encodedManifest + record.Value, Timestamp: uint64(len(encodedManifest))})
 		for _, entry := range entries {
-			addEntry(entry.index.prefix, tree.Entry{Key: entry.key, Value: entry.getStoredValue()})
+			addEntry(entry.Index.Prefix, tree.Entry{Key: entry.Key, Value: entry.GetStoredValue()})
 		}
 		if size >= 4*bulk.RunSize || position == len(records)-1 {
 			for start, run := range runs {
@@ -185,7 +186,7 @@ func (l *BulkLoad) CreateDatabase(ctx context.Context, store objectstore.Store, 
 	defer sorters[keyrange.TableNamespace].Close()
 	maps.Copy(sorters, l.sorters)
 	encodedCatalog, err := json.Marshal(l.catalog)
-	if err = cmp.Or(err, sorters[keyrange.TableNamespace].AddRun([]tree.Entry{{Key: catalogKey, Value: string(encodedCatalog)}})); err != nil {
+	if err = cmp.Or(err, sorters[keyrange.TableNamespace].AddRun([]tree.Entry{{Key: catalog.Key, Value: string(encodedCatalog)}})); err != nil {
 		return err
 	}
 	starts := slices.Sorted(maps.Keys(sorters))
@@ -232,13 +233,13 @@ func (l *BulkLoad) checkPartition(ctx context.Context, sorter *bulk.Sorter) ([]b
 
 func (l *BulkLoad) newUniquenessError(duplicate tree.Entry) (err error) {
 	for _, table := range l.tables {
-		for _, index := range table.indexes {
-			if index.getAllKeys().ContainsKey(duplicate.Key) {
-				err = index.parseEntry(duplicate).newUniquenessError()
+		for _, index := range table.Indexes {
+			if index.GetAllKeys().ContainsKey(duplicate.Key) {
+				err = index.ParseEntry(duplicate).NewUniquenessError()
 			}
 		}
-		if table.hasRecordKey(duplicate.Key) {
-			err = &UniquenessError{Table: table.name, Value: table.describeKey(duplicate.Key)}
+		if table.HasRecordKey(duplicate.Key) {
+			err = &UniquenessError{Table: table.Name, Value: table.DescribeKey(duplicate.Key)}
 		}
 	}
 	return err
@@ -254,7 +255,7 @@ func writePartitions(ctx context.Context, load bulk.Load, starts []string, sorte
 				if err := writers[index].AddVersion(entry); err != nil || encodedManifest == "" {
 					return err
 				}
-				entry.Key, entry.Value = entry.Key+manifestSuffix, encodedManifest
+				entry.Key, entry.Value = entry.Key+catalog.ManifestSuffix, encodedManifest
 				return writers[index].AddVersion(entry)
 			})
 		})

@@ -12,6 +12,7 @@ import (
 
 	"github.com/nuvola-fleet/ledger"
 	"github.com/nuvola-fleet/ledger/admin"
+	"github.com/nuvola-fleet/ledger/internal/lab/jobtest"
 	"github.com/nuvola-fleet/ledger/ledgertest"
 	"github.com/nuvola-fleet/ledger/objectstore/faultstore"
 	"github.com/nuvola-fleet/ledger/objectstore/memstore"
@@ -63,7 +64,7 @@ func TestBulkLoadedTablesAcceptReadsAndWrites(t *testing.T) {
 		changed := newSchema("name")
 		table.NewMultivaluedIndex(changed.agents, "tag", func(_ agentKey, a agent) []string { return a.Tags[:1] })
 		requireError(t, changed.putAgent(t, db, holder, value), table.ErrSchemaMismatch) // Only the manifest reveals the omitted tag.
-		requireSuccess(t, s.agents.EraseRecord(t.Context(), db, holder))
+		requireSuccess(t, s.agents.EraseRecord(t.Context(), db, holder, jobtest.WithNewID()))
 		requireSuccess(t, s.putAgent(t, db, agentKey{"new", 0}, value))
 		s.requireConsistentIndexes(t, db, 2)
 	})

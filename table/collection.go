@@ -6,6 +6,7 @@ import (
 	"iter"
 
 	"github.com/nuvola-fleet/ledger"
+	"github.com/nuvola-fleet/ledger/internal/catalog"
 	"github.com/nuvola-fleet/ledger/internal/engine"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/format/tree"
@@ -40,7 +41,7 @@ type keyCodec[K any] interface {
 
 // collection converts the records of a table, log or counter to and from entries.
 type collection[K, V any] struct {
-	layout
+	catalog.Layout
 	// name includes the group.
 	name   string
 	keys   keyCodec[K]
@@ -52,8 +53,12 @@ type collection[K, V any] struct {
 }
 
 func newCollection[K, V any](kindTag, name string, values Codec[V], options []Option) *collection[K, V] {
-	c := &collection[K, V]{keys: mustNewKeyCodec[K](name), values: values}
-	c.layout, c.name = newLayout(kindTag, name, c.keys.GetElementTypes(), options)
+	c := &collection[K, V]{keys: catalog.MustNewKeyCodec[K](name), values: values}
+	var p placement
+	for _, option := range options {
+		option(&p)
+	}
+	c.Layout, c.name = catalog.NewLayout(kindTag, name, c.keys.GetElementTypes(), p)
 	return c
 }
 
@@ -67,7 +72,7 @@ func (c *collection[K, V]) encodeKey(key K) (string, error) {
 	if len(encoded) > ledger.MaxKeySize {
 		return "", fmt.Errorf("%w: table %q: the encoded key has %d bytes, the limit is %d", ledger.ErrTooLarge, c.name, len(encoded), ledger.MaxKeySize)
 	}
-	return c.makeKey(encoded), nil
+	return c.MakeKey(encoded), nil
 }
 
 func (c *collection[K, V]) encodeWrite(operation head.Operation, key K, value V) (head.Write, error) {
@@ -83,14 +88,14 @@ func (c *collection[K, V]) encodeWrite(operation head.Operation, key K, value V)
 }
 
 func (c *collection[K, V]) describeRecord(internalKey string) string {
-	return fmt.Sprintf("record %v of table %q", c.describeKey(internalKey), c.name)
+	return fmt.Sprintf("record %v of table %q", c.DescribeKey(internalKey), c.name)
 }
 
 func (c *collection[K, V]) decodeRecord(entry tree.Entry) (record Record[K, V], err error) {
 	record.Exists, record.Timestamp, record.TransactionID = read.HasValue(&entry), ledger.Timestamp(entry.Timestamp), ledger.TransactionID(entry.Transaction)
 	record.Removal = ledger.Removal(read.DescribeRemoval(&entry))
-	key := entry.Key[:max(len(entry.Key)-c.suffixSize, len(c.prefix))]
-	if record.Key, err = c.keys.DecodeKey(c.getTupleKey(key)); err != nil {
+	key := entry.Key[:max(len(entry.Key)-c.suffixSize, len(c.Prefix))]
+	if record.Key, err = c.keys.DecodeKey(c.GetTupleKey(key)); err != nil {
 		return Record[K, V]{}, fmt.Errorf("%w: %s does not fit the key type %T", ErrSchemaMismatch, c.describeRecord(key), record.Key)
 	}
 	if record.Exists {
@@ -181,24 +186,11 @@ func (p pointReads[K, V]) ScanHistory(ctx context.Context, db *ledger.DB, key K,
 			return err
 		}
 		scan := read.HistoryScan{Key: internalKey, Reverse: query.Reverse, After: uint64(query.After), Limit: query.Limit}
-		return consumeEntries(func(visit func(tree.Entry) bool) error {
+		return catalog.ConsumeEntries(func(visit func(tree.Entry) bool) error {
 			return e.GetReader().ScanHistory(ctx, scan, read.Options{}, visit)
 		}, func(entry tree.Entry) (bool, error) {
 			record, err := p.records.decodeRecord(entry)
 			return err == nil && yield(record), err
 		})
 	})
-}
-
-// consumeEntries runs scan with a visitor that can fail.
-func consumeEntries(scan func(visit func(tree.Entry) bool) error, visit func(tree.Entry) (bool, error)) error {
-	var visitErr error
-	err := scan(func(entry tree.Entry) (hasMore bool) {
-		hasMore, visitErr = visit(entry)
-		return hasMore && visitErr == nil
-	})
-	if visitErr != nil {
-		return visitErr
-	}
-	return err
 }

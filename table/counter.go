@@ -4,7 +4,9 @@ import (
 	"math"
 
 	"github.com/nuvola-fleet/ledger"
+	"github.com/nuvola-fleet/ledger/internal/catalog"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
+	"github.com/nuvola-fleet/ledger/internal/indexing"
 )
 
 // Counter is a declaration of 64-bit sums with keys of type K. A key has no record
@@ -17,7 +19,7 @@ type Counter[K any] struct {
 // NewCounter declares a counter. K is any type that package tuple supports.
 func NewCounter[K any](name string, options ...Option) *Counter[K] {
 	// The engine adds to decimal text, which is also the JSON of an integer.
-	records := newCollection[K, int64](counterTag, name, JSONCodec[int64]{}, options)
+	records := newCollection[K, int64](catalog.CounterTag, name, JSONCodec[int64]{}, options)
 	return &Counter[K]{pointReads[K, int64]{records}, newListing(records)}
 }
 
@@ -30,12 +32,12 @@ func (c *Counter[K]) AddValue(tx *ledger.Tx, key K, delta int64) {
 
 // AddBoundedValue is AddValue that also fails unless the sum is in [minimum, maximum].
 func (c *Counter[K]) AddBoundedValue(tx *ledger.Tx, key K, delta, minimum, maximum int64) {
-	state, records := getWriteState(tx), c.listing.records
+	state, records := indexing.GetWriteState(tx), c.listing.records
 	internalKey, err := records.encodeKey(key)
 	if err != nil {
 		state.Transaction.RecordError(err)
 		return
 	}
 	state.Transaction.AddWrite(head.Write{Operation: head.OperationAdd, Key: internalKey, Delta: delta, Minimum: minimum, Maximum: maximum})
-	state.counterKeys = append(state.counterKeys, counterKey{internalKey, records.describeRecord})
+	state.CounterKeys = append(state.CounterKeys, indexing.CounterKey{Key: internalKey, Describe: records.describeRecord})
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/nuvola-fleet/ledger"
 	"github.com/nuvola-fleet/ledger/internal/base/config"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
+	"github.com/nuvola-fleet/ledger/internal/lab/jobtest"
 	"github.com/nuvola-fleet/ledger/ledgertest"
 	"github.com/nuvola-fleet/ledger/table"
 	"github.com/nuvola-fleet/ledger/tuple"
@@ -39,7 +40,7 @@ func (s schema) retireTag(t *testing.T, db *ledger.DB, afterRead func()) (ledger
 // DropIndex crashes before it deletes the entries, and only the fence affects their readers.
 func (s schema) dropTagIndex(t *testing.T, d deployment, operator *ledger.DB, isReclaimed bool) {
 	if isReclaimed {
-		requireSuccess(t, s.agents.DropIndex(t.Context(), operator, "tag"))
+		requireSuccess(t, s.agents.DropIndex(t.Context(), operator, "tag", jobtest.WithNewID()))
 		return
 	}
 	errCrashed := errors.New("simulated crash")
@@ -52,7 +53,7 @@ func (s schema) dropTagIndex(t *testing.T, d deployment, operator *ledger.DB, is
 			return errCrashed
 		}
 	})
-	requireError(t, s.agents.DropIndex(t.Context(), db, "tag"), errCrashed)
+	requireError(t, s.agents.DropIndex(t.Context(), db, "tag", jobtest.WithNewID()), errCrashed)
 }
 
 func (s schema) putTaggedAgent(t *testing.T, db *ledger.DB) ledger.Commit {

@@ -6,7 +6,9 @@ import (
 	"testing"
 
 	"github.com/nuvola-fleet/ledger"
+	"github.com/nuvola-fleet/ledger/internal/catalog"
 	"github.com/nuvola-fleet/ledger/internal/engine"
+	"github.com/nuvola-fleet/ledger/internal/jobs/recordremoval"
 	"github.com/nuvola-fleet/ledger/objectstore/memstore"
 )
 
@@ -26,22 +28,22 @@ func TestEntryScanFindsEveryEntryInBoundedMemory(t *testing.T) {
 		}
 		return nil
 	})
-	r := newRecordRange(engine.UnwrapHandle(db), items.declaration.getAllKeys())
-	table, err := bindToCatalog(t.Context(), r.engine, items.declaration, func(c *catalog) (*boundTable, error) { return c.bindStoredTable("items") })
+	r := recordremoval.NewRecordRange(engine.UnwrapHandle(db), items.declaration.GetAllKeys())
+	table, err := catalog.BindToCatalog(t.Context(), r.Engine, items.declaration, func(c *catalog.Catalog) (*catalog.BoundTable, error) { return c.BindStoredTable("items") })
 	if err := errors.Join(commitErr, err); err != nil {
 		t.Fatal(err)
 	}
-	scans := map[*entryScan]bool{}
+	scans := map[*recordremoval.EntryScan]bool{}
 	for id := range uint64(recordCount) {
-		key := table.makeKey(idCodec.EncodeKey(id))
-		scan, err := r.scanEntries(t.Context(), table.indexes[0], key, maxRecordCount*scannedEntryOverhead)
+		key := table.MakeKey(catalog.IDCodec.EncodeKey(id))
+		scan, err := r.ScanEntries(t.Context(), table.Indexes[0], key, maxRecordCount*recordremoval.ScannedEntryOverhead)
 		if err != nil {
 			t.Fatal(err)
 		}
-		expected := []string{table.indexes[0].prefix + idCodec.EncodeKey(id*multiplier%recordCount)}
-		if scans[scan] = true; !slices.Equal(scan.entryKeys[key], expected) || len(scan.entryKeys) > maxRecordCount || len(scans) > maxScanCount {
+		expected := []string{table.Indexes[0].Prefix + catalog.IDCodec.EncodeKey(id*multiplier%recordCount)}
+		if scans[scan] = true; !slices.Equal(scan.EntryKeys[key], expected) || len(scan.EntryKeys) > maxRecordCount || len(scans) > maxScanCount {
 			t.Fatalf("id=%d entryKeys=%q recordCount=%d scanCount=%d, expected %q, at most %d and at most %d",
-				id, scan.entryKeys[key], len(scan.entryKeys), len(scans), expected, maxRecordCount, maxScanCount)
+				id, scan.EntryKeys[key], len(scan.EntryKeys), len(scans), expected, maxRecordCount, maxScanCount)
 		}
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/nuvola-fleet/ledger"
+	"github.com/nuvola-fleet/ledger/internal/lab/jobtest"
 	"github.com/nuvola-fleet/ledger/ledgertest"
 	"github.com/nuvola-fleet/ledger/table"
 )
@@ -25,7 +26,7 @@ func TestImportedAndRestoredEventsListTheirAppend(t *testing.T) {
 		requireResult(Orgs.ExportParent(ctx, source, "acme", &export, table.ExportOptions{}))(t)
 		time.Sleep(time.Hour)
 		requireResult(Orgs.ImportParent(ctx, destination, "acme", bytes.NewReader(export.Bytes()), table.ImportOptions{}))(t)
-		requireSuccess(t, Orgs.DeleteParent(ctx, source, "acme"))
+		requireSuccess(t, Orgs.DeleteParent(ctx, source, "acme", jobtest.WithNewID()))
 		requireResult(Orgs.RestoreParent(ctx, source, "acme", appended.Timestamp, table.RestoreOptions{}))(t)
 
 		for _, db := range []*ledger.DB{source, destination} {

@@ -27,7 +27,7 @@ func ExampleGroup_EraseParent() {
 		return nil
 	})
 
-	fmt.Println(err, tenants.EraseParent(ctx, db, "acme"))
+	fmt.Println(err, tenants.EraseParent(ctx, db, "acme", ledger.WithJobID("ticket-4711")))
 	_, err = byEmail.LoadRecord(ctx, db, "ada@acme.test")
 	fmt.Println(errors.Is(err, ledger.ErrNotFound))
 	// Output:

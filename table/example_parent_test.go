@@ -51,7 +51,7 @@ func ExampleGroup_ImportParent() {
 		_, err = customers.ImportParent(ctx, target, "acme", bytes.NewReader(export.Bytes()), table.ImportOptions{})
 	}
 	if err == nil {
-		err = customers.DeleteParent(ctx, source, "acme")
+		err = customers.DeleteParent(ctx, source, "acme", ledger.WithJobID("ticket-4711"))
 	}
 	record, lookupErr := billingByEmail.LoadRecord(ctx, target, "ada@acme.test")
 	fmt.Println(record.Key, err, lookupErr)
@@ -79,7 +79,7 @@ func ExampleTable_EraseRecord() {
 	defer db.Close(ctx)
 	earlier := setBillingEmail(ctx, db, "ada@acme.test")
 
-	fmt.Println(billing.EraseRecord(ctx, db, "acme"))
+	fmt.Println(billing.EraseRecord(ctx, db, "acme", ledger.WithJobID("ticket-4712")))
 	_, err := billingByEmail.LoadRecord(ctx, db, "ada@acme.test", ledger.AsOf(earlier))
 	fmt.Println(errors.Is(err, ledger.ErrHistoryUnavailable))
 	// Output:
@@ -93,7 +93,7 @@ func ExampleTable_DropTable() {
 	defer db.Close(ctx)
 	setBillingEmail(ctx, db, "ada@acme.test")
 
-	fmt.Println(billing.DropTable(ctx, db))
+	fmt.Println(billing.DropTable(ctx, db, ledger.WithJobID("ticket-4713")))
 	inventory, err := table.ListCollections(ctx, db, table.InventoryOptions{})
 	fmt.Println(len(inventory.Collections), err)
 	// Output:

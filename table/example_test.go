@@ -231,7 +231,7 @@ func ExampleIndex_BuildIndex() {
 	}})
 	fmt.Println("owners:", len(checkResult(byRole.LoadRange(ctx, db, owners))), err)
 	fmt.Println("faults:", checkResult(members.VerifyIndexes(ctx, db)).FaultCount)
-	fmt.Println("dropped:", members.DropIndex(ctx, db, byRole.GetName()))
+	fmt.Println("dropped:", members.DropIndex(ctx, db, byRole.GetName(), ledger.WithJobID("ticket-4711")))
 	// Output:
 	// before: true
 	// indexed: 3

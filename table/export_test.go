@@ -4,12 +4,14 @@ import (
 	"context"
 
 	"github.com/nuvola-fleet/ledger"
+	"github.com/nuvola-fleet/ledger/internal/catalog"
 	"github.com/nuvola-fleet/ledger/internal/engine"
+	"github.com/nuvola-fleet/ledger/internal/jobs/schema"
 )
 
 // GetInternalKey returns the key under which the engine stores a record.
 func (t *Table[K, V]) GetInternalKey(key K) string {
-	return t.declaration.makeKey(t.listing.records.keys.EncodeKey(key))
+	return t.declaration.MakeKey(t.listing.records.keys.EncodeKey(key))
 }
 
 // GetParentBoundary returns the lowest internal key of parent.
@@ -18,14 +20,14 @@ func (g *Group[P]) GetParentBoundary(parent P) string {
 }
 
 // GetEntryPrefix returns the lowest internal key of the index with indexID.
-var GetEntryPrefix = getEntryPrefix
+var GetEntryPrefix = catalog.GetEntryPrefix
 
 // ManifestSuffix follows the internal key of a record in that of its manifest.
-const ManifestSuffix = manifestSuffix
+const ManifestSuffix = catalog.ManifestSuffix
 
 // MarkTableDropping leaves the catalog as a DropTable does that crashes after its first commit.
 func MarkTableDropping(ctx context.Context, db *ledger.DB, name string) error {
-	_, err := editCatalog(ctx, engine.UnwrapHandle(db), func(c *catalog) (bool, error) {
+	_, err := schema.EditCatalog(ctx, engine.UnwrapHandle(db), func(c *catalog.Catalog) (bool, error) {
 		c.Tables[name].DropVersion = c.Version + 1
 		return true, nil
 	})

@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"github.com/nuvola-fleet/ledger"
+	"github.com/nuvola-fleet/ledger/internal/catalog"
 	"github.com/nuvola-fleet/ledger/internal/engine"
 	"github.com/nuvola-fleet/ledger/internal/feed"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
@@ -56,28 +57,23 @@ func (g *Group[P]) FollowParent(ctx context.Context, db *ledger.DB, parent P, op
 // FollowDatabase is ledger.DB.FollowChanges for all tables, logs and counters, and all keys of package ledger.
 func FollowDatabase(ctx context.Context, db *ledger.DB, options ledger.FeedOptions) iter.Seq2[ledger.FeedBatch[Change], error] {
 	// The tags of the catalog, of backfills and of index entries are outside this range.
-	records := keyrange.ForPrefix(keyrange.TableNamespace + counterTag).ExtendRange(keyrange.ForPrefix(keyrange.TableNamespace + tableTag))
+	records := keyrange.ForPrefix(keyrange.TableNamespace + catalog.CounterTag).ExtendRange(keyrange.ForPrefix(keyrange.TableNamespace + catalog.TableTag))
 	return followCollections(ctx, db, options, keyrange.ForPrefix(keyrange.UserNamespace), records)
 }
 
-// hasRecordKey reports whether key is that of a record of l.
-func (l layout) hasRecordKey(key string) bool {
-	return strings.HasPrefix(key, l.prefix) && strings.HasPrefix(key[len(l.getParentPrefix(key)):], l.infix) && !l.isManifestKey(key)
-}
-
 func (c *collection[K, V]) findRecord(change Change) (record Record[K, V], found bool, err error) {
-	if found = c.hasRecordKey(change.version.Key); found {
+	if found = c.HasRecordKey(change.version.Key); found {
 		record, err = c.decodeChange(change.version)
 	}
 	return record, found, err
 }
 
 func (c *collection[K, V]) decodeChange(version tree.Entry) (Record[K, V], error) {
-	return c.decodeListedRecord(version, c.getPosition(version.Key))
+	return c.decodeListedRecord(version, getPosition(c.Layout, version.Key))
 }
 
 func (c *collection[K, V]) followChanges(ctx context.Context, db *ledger.DB, query Query, options ledger.FeedOptions) iter.Seq2[ledger.FeedBatch[Record[K, V]], error] {
-	scan, err := query.getScan(c.layout, c.keys.EncodePrefix)
+	scan, err := query.getScan(c.Layout, c.keys.EncodePrefix)
 	if query.Reverse || query.Limit != 0 || query.After != "" || query.getInterval() != nil {
 		err = fmt.Errorf("%w: the query of a feed may have only Prefix, Start and End; FeedOptions select the timestamps", ledger.ErrInvalidArgument)
 	}
@@ -87,9 +83,9 @@ func (c *collection[K, V]) followChanges(ctx context.Context, db *ledger.DB, que
 		}
 	}
 	return followSelection(ctx, db, options, c.decodeChange, feed.Selection{
-		Keys: keyrange.NewSet(scan.Keys), Name: c.infix, SelectsKey: c.hasRecordKey,
+		Keys: keyrange.NewSet(scan.Keys), Name: c.Infix, SelectsKey: c.HasRecordKey,
 		SelectsFloor: func(floor head.HistoryFloor) bool {
-			return cmp.Or(floor.Pattern.Infix, c.infix) == c.infix && c.getPattern().MayMatchRange(floor.Keys)
+			return cmp.Or(floor.Pattern.Infix, c.Infix) == c.Infix && c.GetPattern().MayMatchRange(floor.Keys)
 		},
 	})
 }
@@ -102,7 +98,7 @@ func followCollections(ctx context.Context, db *ledger.DB, options ledger.FeedOp
 			return isRecord
 		},
 		SelectsFloor: func(floor head.HistoryFloor) bool {
-			return floor.Pattern.Records != keyrange.OnlyRecords && floor.Pattern.Infix != idempotencyTag
+			return floor.Pattern.Records != keyrange.OnlyRecords && floor.Pattern.Infix != catalog.IdempotencyTag
 		},
 	})
 }
@@ -116,30 +112,19 @@ func (plainKeys) DecodeKey(key string) (tuple.Tuple, error) { return tuple.Tuple
 func findCollection(key string) (c collection[tuple.Tuple, []byte], kind Kind, isRecord bool) {
 	c.values = BytesCodec[[]byte]{}
 	if strings.HasPrefix(key, keyrange.UserNamespace) {
-		c.prefix, c.keys = keyrange.UserNamespace, plainKeys{}
+		c.Prefix, c.keys = keyrange.UserNamespace, plainKeys{}
 		return c, "", keyrange.Pattern{Records: keyrange.WithoutRecords}.MatchesKey(key)
 	}
-	info, prefix := parseCollectionKey(key)
-	c.name, c.keys, c.layout = info.Name, untypedKeys(nil), layout{prefix: prefix, isTable: info.Kind == KindTable, keyLength: len(info.KeyTypes)}
-	if _, groupPrefix, isGrouped := cutGroup(key); isGrouped && info.Kind != "" {
-		c.prefix, c.parentLength = groupPrefix, info.ParentLength
-		c.infix = prefix[len(c.getParentPrefix(key)):]
+	info, prefix := catalog.ParseCollectionKey(key)
+	c.name, c.keys, c.Layout = info.Name, untypedKeys(nil), catalog.Layout{Prefix: prefix, IsTable: info.Kind == KindTable, KeyLength: len(info.KeyTypes)}
+	if _, groupPrefix, isGrouped := catalog.CutGroup(key); isGrouped && info.Kind != "" {
+		c.Prefix, c.ParentLength = groupPrefix, info.ParentLength
+		c.Infix = prefix[len(c.GetParentPrefix(key)):]
 	}
 	if info.Kind == KindLog {
 		c.suffixSize = head.AppendSuffixSize
 	}
-	return c, info.Kind, info.Kind != "" && !c.isManifestKey(key)
-}
-
-// cutGroup returns the header with which key starts, and its prefix up to the parent.
-func cutGroup(key string) (header groupHeader, prefix string, isGrouped bool) {
-	grouped, isGrouped := strings.CutPrefix(key, keyrange.TableNamespace+groupTag)
-	if !isGrouped {
-		return header, "", false
-	}
-	encoded, rest, _ := tuple.CutElements(grouped, 2)
-	header, err := groupHeaderCodec.DecodeKey(encoded)
-	return header, key[:len(key)-len(rest)], err == nil
+	return c, info.Kind, info.Kind != "" && !c.IsManifestKey(key)
 }
 
 func decodeUntypedChange(version tree.Entry) (Change, error) {
@@ -163,8 +148,8 @@ func exportGap(gap feed.Gap) ledger.FeedGap {
 	}
 	var elements string
 	if c, kind, _ := findCollection(prefix); kind != "" {
-		exported.Collection, elements = c.name, c.getTupleKey(prefix)
-	} else if header, groupPrefix, isGrouped := cutGroup(prefix); isGrouped {
+		exported.Collection, elements = c.name, c.GetTupleKey(prefix)
+	} else if header, groupPrefix, isGrouped := catalog.CutGroup(prefix); isGrouped {
 		exported.Collection, elements = header.Name, prefix[len(groupPrefix):]
 	}
 	elements, _, _ = tuple.CutElements(elements, len(tuple.ListElementTypes(elements)))

@@ -9,6 +9,7 @@ import (
 	"testing/synctest"
 
 	"github.com/nuvola-fleet/ledger"
+	"github.com/nuvola-fleet/ledger/internal/lab/jobtest"
 	"github.com/nuvola-fleet/ledger/ledgertest"
 	"github.com/nuvola-fleet/ledger/table"
 	"github.com/nuvola-fleet/ledger/tuple"
@@ -117,7 +118,7 @@ func TestFeedRefusesCursorOfAnotherCollection(t *testing.T) {
 
 func TestFeedNamesErasedParent(t *testing.T) {
 	runFeedTest(t, func(t *testing.T, f *feedFixture) {
-		if err := errors.Join(f.orgs.EraseParent(t.Context(), f.db, "acme"), f.events.EraseStream(t.Context(), f.db, "globex")); err != nil {
+		if err := errors.Join(f.orgs.EraseParent(t.Context(), f.db, "acme", jobtest.WithNewID()), f.events.EraseStream(t.Context(), f.db, "globex", jobtest.WithNewID())); err != nil {
 			t.Fatal(err)
 		}
 		requireFeed(t, f.users.FollowChanges(t.Context(), f.db, table.Query{}, f.options), formatFeedRecord, ledger.ErrHistoryUnavailable)

@@ -6,6 +6,7 @@ import (
 
 	"github.com/nuvola-fleet/ledger"
 	"github.com/nuvola-fleet/ledger/internal/engine"
+	"github.com/nuvola-fleet/ledger/internal/indexing"
 	"github.com/nuvola-fleet/ledger/ledgertest"
 )
 
@@ -29,7 +30,7 @@ func TestInstanceRetainsNoDeclarationOfImport(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	for id := range engine.GetExtensionState[checkedFunctions](engine.UnwrapHandle(destination)).ids.Range {
+	for id := range engine.GetExtensionState[indexing.CheckedFunctions](engine.UnwrapHandle(destination)).IDs.Range {
 		t.Errorf("the instance retains %v, expected no declaration", id)
 	}
 }

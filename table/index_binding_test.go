@@ -10,6 +10,7 @@ import (
 
 	"github.com/nuvola-fleet/ledger"
 	"github.com/nuvola-fleet/ledger/admin"
+	"github.com/nuvola-fleet/ledger/internal/lab/jobtest"
 	"github.com/nuvola-fleet/ledger/ledgertest"
 	"github.com/nuvola-fleet/ledger/table"
 	"github.com/nuvola-fleet/ledger/tuple"
@@ -31,7 +32,7 @@ func TestIndexReadBeforeDropTableIsRefused(t *testing.T) {
 				requireError(t, getError(collectRecords(s.byName.ScanRecords(ctx, reader, table.Query{}, asOf))), ledger.ErrHistoryUnavailable)
 			}
 		}
-		requireSuccess(t, s.agents.DropTable(ctx, db))
+		requireSuccess(t, s.agents.DropTable(ctx, db, jobtest.WithNewID()))
 		time.Sleep(time.Minute) // Cached heads still give the earlier answer.
 		requireRefusals()
 		requireError(t, getError(table.OpenCollection(ctx, db, s.agents.GetName(), table.KindTable)), ledger.ErrNotFound)
@@ -133,10 +134,10 @@ func TestOutdatedCatalogReportsNoFinishedDrop(t *testing.T) {
 	runDeployment(t, 1, func(t *testing.T, d deployment) {
 		s, db, operator := newSchema("tag"), d.openDatabase(), d.openDatabase()
 		s.putTaggedAgent(t, db)
-		requireSuccess(t, s.agents.DropTable(t.Context(), operator))
+		requireSuccess(t, s.agents.DropTable(t.Context(), operator, jobtest.WithNewID()))
 		if page := requireResult(s.byTag.ListPage(t.Context(), db, table.Query{}, ""))(t); len(page.Records) > 0 {
 			t.Errorf("page=%v, expected no record", page)
 		}
-		requireSuccess(t, errors.Join(s.agents.DropTable(t.Context(), operator), s.agents.DropIndex(t.Context(), db, "tag")))
+		requireSuccess(t, errors.Join(s.agents.DropTable(t.Context(), operator, jobtest.WithNewID()), s.agents.DropIndex(t.Context(), db, "tag", jobtest.WithNewID())))
 	})
 }

@@ -4,18 +4,21 @@ import (
 	"testing"
 
 	"github.com/nuvola-fleet/ledger"
+	"github.com/nuvola-fleet/ledger/internal/lab/jobtest"
 	"github.com/nuvola-fleet/ledger/table"
 	"github.com/nuvola-fleet/ledger/tuple"
 )
 
 func (s schema) rebuildTagIndex(t *testing.T, db *ledger.DB) {
-	requireSuccess(t, s.agents.DropIndex(t.Context(), db, "tag"))
+	requireSuccess(t, s.agents.DropIndex(t.Context(), db, "tag", jobtest.WithNewID()))
 	requireSuccess(t, s.byTag.BuildIndex(t.Context(), db, table.BuildOptions{RebuildDropped: true}))
 }
 
 func TestCursorOfDroppedIndexHasNoHistory(t *testing.T) {
 	s := newSchema("tag")
-	dropTable := func(t *testing.T, db *ledger.DB) { requireSuccess(t, s.agents.DropTable(t.Context(), db)) }
+	dropTable := func(t *testing.T, db *ledger.DB) {
+		requireSuccess(t, s.agents.DropTable(t.Context(), db, jobtest.WithNewID()))
+	}
 	for name, replaceIndex := range map[string]func(*testing.T, *ledger.DB){
 		"index rebuilt": s.rebuildTagIndex,
 		"table dropped": dropTable,

@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"github.com/nuvola-fleet/ledger"
+	"github.com/nuvola-fleet/ledger/admin"
+	"github.com/nuvola-fleet/ledger/internal/lab/jobtest"
 	"github.com/nuvola-fleet/ledger/internal/lab/remnants"
 	"github.com/nuvola-fleet/ledger/table"
 	"github.com/nuvola-fleet/ledger/tuple"
@@ -41,9 +43,9 @@ func TestInterruptedErasureOfLastStreamIsRepeatedWithoutDeclaration(t *testing.T
 	for name, options := range map[string][]table.Option{"logins": nil, "orgs/logins": {table.InGroup(Orgs)}} {
 		logins := table.NewLog[string, string]("logins", options...)
 		runInterruptedRemovals(t, func(tx *ledger.Tx) { logins.AppendRecord(tx, "ada", "secret") }, func(ctx context.Context, db *ledger.DB) error {
-			return logins.EraseStream(ctx, db, "ada")
+			return logins.EraseStream(ctx, db, "ada", jobtest.WithNewID())
 		}, func(t *testing.T, d deployment, db *ledger.DB) {
-			requireSuccess(t, requireResult(table.OpenCollection(t.Context(), db, name, ""))(t).EraseStream(t.Context(), db, tuple.Tuple{"ada"}))
+			requireSuccess(t, requireResult(table.OpenCollection(t.Context(), db, name, ""))(t).EraseStream(t.Context(), db, tuple.Tuple{"ada"}, jobtest.WithNewID()))
 			d.requireNoSecret()
 			requireError(t, getError(table.OpenCollection(t.Context(), db, name+"2", "")), ledger.ErrNotFound)
 		})
@@ -52,29 +54,38 @@ func TestInterruptedErasureOfLastStreamIsRepeatedWithoutDeclaration(t *testing.T
 
 func TestInterruptedErasureOfLastParentIsRepeatedWithoutDeclaration(t *testing.T) {
 	runInterruptedRemovals(t, func(tx *ledger.Tx) { Audit.AppendRecord(tx, "acme", AuditEvent{"secret"}) }, func(ctx context.Context, db *ledger.DB) error {
-		return Orgs.EraseParent(ctx, db, "acme")
+		return Orgs.EraseParent(ctx, db, "acme", jobtest.WithNewID())
 	}, func(t *testing.T, d deployment, db *ledger.DB) {
-		requireSuccess(t, requireResult(table.OpenGroup(t.Context(), db, "orgs"))(t).EraseParent(t.Context(), db, tuple.Tuple{"acme"}))
+		requireSuccess(t, requireResult(table.OpenGroup(t.Context(), db, "orgs"))(t).EraseParent(t.Context(), db, tuple.Tuple{"acme"}, jobtest.WithNewID()))
 		d.requireNoSecret()
 	})
 }
 
 func TestErasureAfterInterruptedDropTableLeavesNoEntry(t *testing.T) {
 	s := newSchema("name")
-	runInterruptedRemovals(t, func(tx *ledger.Tx) { s.agents.PutRecord(tx, firstKey, agent{Name: "secret"}) }, s.agents.DropTable, func(t *testing.T, d deployment, db *ledger.DB) {
-		requireSuccess(t, s.agents.EraseRecord(t.Context(), db, firstKey))
+	runInterruptedRemovals(t, func(tx *ledger.Tx) { s.agents.PutRecord(tx, firstKey, agent{Name: "secret"}) }, func(ctx context.Context, db *ledger.DB) error {
+		return s.agents.DropTable(ctx, db, jobtest.WithNewID())
+	}, func(t *testing.T, d deployment, db *ledger.DB) {
+		requireSuccess(t, s.agents.EraseRecord(t.Context(), db, firstKey, jobtest.WithNewID()))
 		d.requireNoSecret()
 	})
 }
 
-func TestFinishDropsCompletesOnlyDropsThatHaveBegun(t *testing.T) {
+func TestResumptionCompletesOnlyDropsThatHaveBegun(t *testing.T) {
 	s := newSchema("name")
 	for _, runDrop := range []func(context.Context, *ledger.DB) error{
-		s.agents.DropTable, func(ctx context.Context, db *ledger.DB) error { return s.agents.DropIndex(ctx, db, "name") },
+		func(ctx context.Context, db *ledger.DB) error {
+			return s.agents.DropTable(ctx, db, jobtest.WithNewID())
+		}, func(ctx context.Context, db *ledger.DB) error {
+			return s.agents.DropIndex(ctx, db, "name", jobtest.WithNewID())
+		},
 	} {
 		runInterruptedRemovals(t, func(tx *ledger.Tx) { s.agents.PutRecord(tx, firstKey, agent{Name: "secret"}) }, runDrop, func(t *testing.T, d deployment, db *ledger.DB) {
 			hasBegun := getError(s.byName.LoadRecord(t.Context(), db, "secret")) != nil
-			requireSuccess(t, table.FinishDrops(t.Context(), db))
+			for job, err := range admin.ListJobs(t.Context(), db, admin.ListJobsOptions{}) {
+				requireSuccess(t, err)
+				requireResult(admin.ResumeJob(t.Context(), db, job.ID))(t)
+			}
 			if !hasBegun {
 				s.requireConsistentIndexes(t, db, 1)
 				requireEntryCount(t, db, "tx", 1)

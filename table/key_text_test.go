@@ -6,6 +6,7 @@ import (
 	"unicode"
 
 	"github.com/nuvola-fleet/ledger"
+	"github.com/nuvola-fleet/ledger/internal/catalog"
 	"github.com/nuvola-fleet/ledger/internal/engine"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
 	"github.com/nuvola-fleet/ledger/ledgertest"
@@ -24,16 +25,16 @@ func TestDescribeKeyNamesCollectionAndElements(t *testing.T) {
 		t.Fatal(err)
 	}
 	parent, _ := orgs.GetKeyPrefix("secret\x1b")
-	record, secret := parent+tableTag+encodeName("seats")+idCodec.EncodeKey(7), nameCodec.EncodeKey("secret")
+	record, secret := parent+catalog.TableTag+catalog.EncodeName("seats")+catalog.IDCodec.EncodeKey(7), catalog.NameCodec.EncodeKey("secret")
 	for key, expected := range map[string]string{
-		parent:                                   `orgs ("secret\x1b")`,
-		record:                                   `orgs/seats ("secret\x1b", 7)`,
-		record + manifestSuffix:                  `orgs/seats ("secret\x1b", 7)`,
-		parent + idempotencyTag + "secret":       `orgs ("secret\x1b")+"isecret"`,
-		entryTag + idCodec.EncodeKey(1) + secret: `orgs/seats:email ("secret")`,
-		entryTag + idCodec.EncodeKey(9) + secret: `index:9 ("secret")`,
-		counterTag + encodeName("hits") + secret: `hits ("secret")`,
-		catalogTag:                               "the table catalog",
+		parent:                          `orgs ("secret\x1b")`,
+		record:                          `orgs/seats ("secret\x1b", 7)`,
+		record + catalog.ManifestSuffix: `orgs/seats ("secret\x1b", 7)`,
+		parent + catalog.IdempotencyTag + "secret":               `orgs ("secret\x1b")+"isecret"`,
+		catalog.EntryTag + catalog.IDCodec.EncodeKey(1) + secret: `orgs/seats:email ("secret")`,
+		catalog.EntryTag + catalog.IDCodec.EncodeKey(9) + secret: `index:9 ("secret")`,
+		catalog.CounterTag + catalog.EncodeName("hits") + secret: `hits ("secret")`,
+		catalog.CatalogTag: "the table catalog",
 	} {
 		if text := engine.UnwrapHandle(db).DescribeKey(keyrange.TableNamespace + key).String(); text != expected {
 			t.Errorf("key=%q: text=%s, expected %s", key, text, expected)

@@ -10,9 +10,12 @@ import (
 
 	"github.com/nuvola-fleet/ledger"
 	"github.com/nuvola-fleet/ledger/internal/base/failure"
+	"github.com/nuvola-fleet/ledger/internal/catalog"
 	"github.com/nuvola-fleet/ledger/internal/engine"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/format/tree"
+	"github.com/nuvola-fleet/ledger/internal/indexing"
+	"github.com/nuvola-fleet/ledger/internal/jobs/schema"
 	"github.com/nuvola-fleet/ledger/internal/read"
 	"github.com/nuvola-fleet/ledger/tuple"
 )
@@ -21,7 +24,7 @@ import (
 type listing[K, V any] struct {
 	records *collection[K, V]
 	// index is nil if the listing is in key order.
-	index        *indexDeclaration
+	index        *catalog.IndexDeclaration
 	encodePrefix func(tuple.Tuple) (string, error)
 }
 
@@ -43,41 +46,41 @@ func (l listing[K, V]) GetRange(reader ledger.Reader, query Query) ([]Record[K, 
 
 func (l listing[K, V]) getPage(run *engine.Run, query Query) ([]Record[K, V], error) {
 	if l.index != nil {
-		return l.readIndex(getRunState(run), query)
+		return l.readIndex(indexing.GetRunState(run), query)
 	}
 	recordLayout := l.records.getQueryLayout(query)
 	scan, err := query.getScan(recordLayout, l.encodePrefix)
 	if err != nil {
 		return nil, err
 	}
-	entries, err := recordLayout.getPage(run.Context, run.Engine, run.Source, scan)
+	entries, err := recordLayout.GetPage(run.Context, run.Engine, run.Source, scan)
 	if err != nil {
 		return nil, err
 	}
-	return l.decodeRecords(l.records.layout, entries, entries)
+	return l.decodeRecords(l.records.Layout, entries, entries)
 }
 
-func (l listing[K, V]) readIndex(state *runState, query Query) ([]Record[K, V], error) {
-	index, err := state.bindIndex(l.index)
+func (l listing[K, V]) readIndex(state *indexing.RunState, query Query) ([]Record[K, V], error) {
+	index, err := state.BindIndex(l.index)
 	if err != nil {
 		return nil, err
 	}
-	scan, err := query.getScan(index.layout, l.encodePrefix)
+	scan, err := query.getScan(index.Layout, l.encodePrefix)
 	if err != nil {
 		return nil, err
 	}
-	entries, versions, err := state.readIndex(index, scan)
+	entries, versions, err := state.ReadIndex(index, scan)
 	if err != nil {
 		return nil, err
 	}
-	return l.decodeRecords(index.layout, entries, versions)
+	return l.decodeRecords(index.Layout, entries, versions)
 }
 
 // decodeRecords decodes versions, each of which the entry at the same index in listed has led to.
-func (l listing[K, V]) decodeRecords(listedLayout layout, listed, versions []tree.Entry) (records []Record[K, V], err error) {
+func (l listing[K, V]) decodeRecords(listedLayout catalog.Layout, listed, versions []tree.Entry) (records []Record[K, V], err error) {
 	records = make([]Record[K, V], len(versions))
 	for index, version := range versions {
-		if records[index], err = l.records.decodeListedRecord(l.records.restoreAppendCommit(version), listedLayout.getPosition(listed[index].Key)); err != nil {
+		if records[index], err = l.records.decodeListedRecord(l.records.restoreAppendCommit(version), getListedPosition(listedLayout, &listed[index])); err != nil {
 			return nil, err
 		}
 	}
@@ -105,16 +108,16 @@ func runRead[T any](ctx context.Context, db *ledger.DB, options []ledger.ReadOpt
 
 // snapshotRead is a query that is ready to be read from a snapshot.
 type snapshotRead struct {
-	layout layout
+	layout catalog.Layout
 	// index is nil if the listed entries are the records.
-	index   *boundIndex
+	index   *catalog.BoundIndex
 	scan    read.Scan
 	options read.Options
 	// isReadOnly means that the database has refused to make index versioned.
 	isReadOnly bool
 }
 
-func (r snapshotRead) isUnversioned() bool { return r.index != nil && !r.index.isVersioned() }
+func (r snapshotRead) isUnversioned() bool { return r.index != nil && !r.index.IsVersioned() }
 
 // errUnversioned is the result of a snapshot read that needs a versioned index.
 var errUnversioned = errors.New("the index is not versioned")
@@ -124,23 +127,23 @@ func (l listing[K, V]) runSnapshotRead(ctx context.Context, e *engine.Engine, qu
 	for isReadOnly := false; ; {
 		r := snapshotRead{layout: l.records.getQueryLayout(query), options: read.BuildOptions(options), isReadOnly: isReadOnly}
 		if l.index != nil {
-			if r.index, err = bindReadableIndex(ctx, e, l.index, r.options.AsOf); err != nil {
+			if r.index, err = catalog.BindReadableIndex(ctx, e, l.index, r.options.AsOf); err != nil {
 				return err
 			}
-			if r.index.isNewerThan(r.options.MaxStaleness) {
+			if r.index.IsNewerThan(r.options.MaxStaleness) {
 				r.options.MaxStaleness = 0
 			}
-			r.options.MinTimestamp = r.index.stored.VersionedTimestamp
-			r.layout, r.options.Fences = r.index.layout, []head.Fence{{Prefix: r.index.prefix, Version: r.index.catalog.Version}}
+			r.options.MinTimestamp = r.index.Stored.VersionedTimestamp
+			r.layout, r.options.Fences = r.index.Layout, []head.Fence{{Prefix: r.index.Prefix, Version: r.index.Catalog.Version}}
 		}
 		if r.scan, err = query.getScan(r.layout, l.encodePrefix); err != nil {
 			return err
 		}
 		switch err = run(r); {
 		case errors.Is(err, failure.ErrFenced):
-			err = replaceFencedCatalog(ctx, e, r.index.catalog.Version)
+			err = catalog.ReplaceFencedCatalog(ctx, e, r.index.Catalog.Version)
 		case errors.Is(err, errUnversioned):
-			if err = waitForVersioning(ctx, e, l.index); errors.Is(err, ledger.ErrReadOnly) && !isReadOnly {
+			if err = schema.WaitForVersioning(ctx, e, l.index); errors.Is(err, ledger.ErrReadOnly) && !isReadOnly {
 				isReadOnly, err = true, nil
 			}
 		default:
@@ -157,7 +160,7 @@ func (r snapshotRead) loadVersions(ctx context.Context, e *engine.Engine, snapsh
 	if r.index == nil {
 		return entries, nil
 	}
-	return r.index.loadVersions(ctx, e, e.GetReader().NewSnapshotSession(snapshot, nil), snapshot, entries)
+	return r.index.LoadVersions(ctx, e, e.GetReader().NewSnapshotSession(snapshot, nil), snapshot, entries)
 }
 
 // ListPage returns one page of query. An empty cursor opens a snapshot, which
@@ -179,9 +182,9 @@ func (l listing[K, V]) ListPage(ctx context.Context, db *ledger.DB, query Query,
 					return err
 				}
 			}
-			r.options.CountEntries = r.layout.countEntries
+			r.options.CountEntries = r.layout.CountEntries
 			r.options.GetPage = func(ctx context.Context, session *read.Session, scan read.Scan) ([]tree.Entry, error) {
-				return r.layout.getPage(ctx, e, session, scan)
+				return r.layout.GetPage(ctx, e, session, scan)
 			}
 			listed, err := e.GetReader().ListPage(ctx, r.scan, cursor, r.options)
 			if r.index != nil && errors.Is(err, read.ErrCursorMismatch) {
@@ -208,16 +211,16 @@ func (l listing[K, V]) ListPage(ctx context.Context, db *ledger.DB, query Query,
 
 // explainCursorMismatch returns the error for a cursor that is not of query in index. A cursor depends on
 // the index ID, which a rebuild changes, so either the cursor or the catalog of index may be outdated.
-func (l listing[K, V]) explainCursorMismatch(ctx context.Context, e *engine.Engine, index *boundIndex, query Query, cursor string) error {
-	c, err := loadCatalog(ctx, e)
+func (l listing[K, V]) explainCursorMismatch(ctx context.Context, e *engine.Engine, index *catalog.BoundIndex, query Query, cursor string) error {
+	c, err := catalog.LoadCatalog(ctx, e)
 	if err != nil {
 		return err
 	}
-	if c.Version > index.catalog.Version {
+	if c.Version > index.Catalog.Version {
 		return failure.ErrFenced
 	}
-	for _, id := range c.listDroppedIndexes(nil) {
-		if scan, err := query.getScan(layout{prefix: getEntryPrefix(id)}, l.encodePrefix); err == nil && e.GetReader().MatchesCursor(scan, cursor) {
+	for _, id := range schema.ListDroppedIndexes(c, nil) {
+		if scan, err := query.getScan(catalog.Layout{Prefix: catalog.GetEntryPrefix(id)}, l.encodePrefix); err == nil && e.GetReader().MatchesCursor(scan, cursor) {
 			return fmt.Errorf("%w: cursor belongs to an index that has been dropped; start the listing again", ledger.ErrHistoryUnavailable)
 		}
 	}
@@ -238,12 +241,12 @@ func (l listing[K, V]) ScanRecords(ctx context.Context, db *ledger.DB, query Que
 			}
 			hasYielded := false
 			err := r.visitRecords(ctx, e, func(listed, version tree.Entry) (bool, error) {
-				record, err := l.records.decodeListedRecord(l.records.restoreAppendCommit(version), r.layout.getPosition(listed.Key))
+				record, err := l.records.decodeListedRecord(l.records.restoreAppendCommit(version), getListedPosition(r.layout, &listed))
 				hasYielded = true
 				return err == nil && yield(record), err
 			})
 			if hasYielded && errors.Is(err, failure.ErrFenced) {
-				return l.index.newNotReadyError("was dropped during the scan")
+				return l.index.NewNotReadyError("was dropped during the scan")
 			}
 			return err
 		})
@@ -284,49 +287,42 @@ func (r snapshotRead) visitRecords(ctx context.Context, e *engine.Engine, visit 
 	}
 	switch {
 	case r.index != nil:
-		return visitIndex(ctx, e, r.scan, r.options, func(entries []tree.Entry) ([]tree.Entry, error) {
+		return catalog.VisitIndex(ctx, e, r.scan, r.options, func(entries []tree.Entry) ([]tree.Entry, error) {
 			return r.loadVersions(ctx, e, r.options.AsOf, entries)
 		}, visitPage)
-	case r.layout.isContiguous(r.scan.Keys) && r.layout.interval == nil:
-		return consumeEntries(func(visitEntry func(tree.Entry) bool) error {
-			return r.layout.scanRecords(ctx, e, r.scan, r.options, visitEntry)
+	case r.layout.IsContiguous(r.scan.Keys) && r.layout.Interval == nil:
+		return catalog.ConsumeEntries(func(visitEntry func(tree.Entry) bool) error {
+			return r.layout.ScanRecords(ctx, e, r.scan, r.options, visitEntry)
 		}, func(entry tree.Entry) (bool, error) { return visit(entry, entry) })
 	}
 	snapshot, err := e.GetReader().OpenListing(ctx, r.scan, r.options)
 	if err != nil {
 		return err
 	}
-	return r.layout.visitPages(ctx, e, snapshot, r.scan, func(page []tree.Entry) (bool, error) { return visitPage(page, page) })
+	return r.layout.VisitPages(ctx, e, snapshot, r.scan, func(page []tree.Entry) (bool, error) { return visitPage(page, page) })
 }
 
-// visitIndex passes the index entries in scan to visit, page by page and with the
-// records that load returns for them, until that returns false.
-func visitIndex(
-	ctx context.Context, e *engine.Engine, scan read.Scan, options read.Options,
-	load func(entries []tree.Entry) ([]tree.Entry, error), visit func(entries, records []tree.Entry) (bool, error),
-) error {
-	var page []tree.Entry
-	pageSize := 2 * minPageSize
-	finishPage := func() (bool, error) {
-		entries := page
-		page = nil
-		records, err := load(entries)
-		if err != nil {
-			return false, err
-		}
-		pageSize = getNextPageSize(records)
-		return visit(entries, records)
+// readInRun calls read with the run of reader. A snapshot gives it a run of its own, so that its failure does not affect later reads.
+func readInRun[T any](reader ledger.Reader, read func(*engine.Run) (T, error)) (result T, err error) {
+	switch source := reader.(type) {
+	case *ledger.Tx:
+		return read(engine.UnwrapHandle(source).GetRun())
+	case *ledger.ReadTx:
+		return read(engine.UnwrapHandle(source).GetRun())
+	case *ledger.Snapshot:
+		err = source.RunReadTransaction(func(tx *ledger.ReadTx) (err error) {
+			result, err = readInRun(tx, read)
+			return err
+		})
+		return result, err
 	}
-	err := consumeEntries(func(visitEntry func(tree.Entry) bool) error {
-		return e.GetReader().ScanEntries(ctx, scan, options, visitEntry)
-	}, func(entry tree.Entry) (bool, error) {
-		if page = append(page, entry); len(page) < pageSize {
-			return true, nil
-		}
-		return finishPage()
-	})
-	if err == nil && len(page) > 0 {
-		_, err = finishPage()
+	return result, fmt.Errorf("%w: reader has type %T, expected *ledger.Tx, *ledger.ReadTx or *ledger.Snapshot", ledger.ErrInvalidArgument, reader)
+}
+
+// coverRecords gives r a snapshot that is valid for the records too, if its index is not versioned and it has none.
+func (r *snapshotRead) coverRecords(ctx context.Context, e *engine.Engine) (err error) {
+	if r.isUnversioned() && r.options.AsOf == nil {
+		r.options.AsOf, err = catalog.OpenSnapshot(context.WithValue(ctx, catalog.AdmittedContextKey{}, true), e, r.index.Table.GetAllKeys(), r.index.GetAllKeys())
 	}
 	return err
 }

@@ -4,9 +4,11 @@ import (
 	"encoding/hex"
 
 	"github.com/nuvola-fleet/ledger"
+	"github.com/nuvola-fleet/ledger/internal/catalog"
 	"github.com/nuvola-fleet/ledger/internal/engine"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/format/tree"
+	"github.com/nuvola-fleet/ledger/internal/jobs/tenant"
 )
 
 // Log is a declaration of immutable events of type V, in streams with keys of
@@ -22,7 +24,7 @@ func NewLog[K, V any](name string, options ...Option) *Log[K, V] {
 
 // NewLogWithCodec is NewLog with another encoding of the events.
 func NewLogWithCodec[K, V any](name string, codec Codec[V], options ...Option) *Log[K, V] {
-	records := newCollection[K](logTag, name, codec, options)
+	records := newCollection[K](catalog.LogTag, name, codec, options)
 	records.suffixSize = head.AppendSuffixSize
 	return &Log[K, V]{newListing(records)}
 }
@@ -53,14 +55,34 @@ func parseAppendCommit(key string) (timestamp uint64, id tree.TransactionID) {
 	if !isAppend {
 		return 0, id
 	}
-	_, _ = hex.Decode(id[:], []byte(key[len(key)-eventIDSize:][:2*len(id)])) // An import has checked the digits.
+	_, _ = hex.Decode(id[:], []byte(key[len(key)-tenant.EventIDSize:][:2*len(id)])) // An import has checked the digits.
 	return timestamp, id
 }
 
 // GetAppendCommit returns the commit that appended the event of a [Log] at p. A change feed
 // reports another commit when an import or a restore of its parent writes the event again.
 func (p Position) GetAppendCommit() (ledger.Timestamp, ledger.TransactionID) {
-	key, _ := layout{}.parsePosition(p)
+	key, _ := parsePosition(catalog.Layout{}, p)
 	timestamp, id := parseAppendCommit(key)
 	return ledger.Timestamp(timestamp), ledger.TransactionID(id)
+}
+
+// getInterval returns nil if q does not restrict the time.
+func (q Query) getInterval() *catalog.Interval {
+	switch {
+	case !q.Until.IsZero():
+		return &catalog.Interval{Since: catalog.RoundUpTime(q.Since), Until: catalog.RoundUpTime(q.Until)}
+	case !q.Since.IsZero():
+		return &catalog.Interval{Since: catalog.RoundUpTime(q.Since), Until: head.MaxTimestamp + 1}
+	}
+	return nil
+}
+
+// getQueryLayout returns the layout of c with, in a log, the interval of query.
+func (c *collection[K, V]) getQueryLayout(query Query) catalog.Layout {
+	l := c.Layout
+	if c.suffixSize > 0 {
+		l.Interval = query.getInterval()
+	}
+	return l
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/nuvola-fleet/ledger"
 	"github.com/nuvola-fleet/ledger/internal/engine"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
+	"github.com/nuvola-fleet/ledger/internal/lab/jobtest"
 	"github.com/nuvola-fleet/ledger/ledgertest"
 	"github.com/nuvola-fleet/ledger/table"
 )
@@ -130,7 +131,7 @@ func TestDeletionAfterDropRemovesManifest(t *testing.T) {
 	runDeployment(t, 2, func(t *testing.T, d deployment) {
 		s, next, db := newSchema("name"), newSchema("tag"), d.openDatabase()
 		requireSuccess(t, s.putAgent(t, db, firstKey, agent{Name: "ada"}))
-		requireSuccess(t, s.agents.DropIndex(t.Context(), db, "name"))
+		requireSuccess(t, s.agents.DropIndex(t.Context(), db, "name", jobtest.WithNewID()))
 		requireSuccess(t, next.deleteAgent(t, db, firstKey))
 		requireSuccess(t, next.byTag.BuildIndex(t.Context(), db, table.BuildOptions{}))
 		requireResult(commitWrites(t, db, func(tx *ledger.Tx) { next.agents.InsertRecord(tx, firstKey, agent{}) }))(t)

@@ -42,7 +42,7 @@ func splitOrgs(t testing.TB, db *ledger.DB, orgCount int) {
 	slices.Sort(starts)
 	for separators := range slices.Chunk(starts, 500) {
 		view := requireResult(partitions.LoadHead(t.Context(), separators[0], partitions.RequireFresh()))(t)
-		requireSuccess(t, partitions.SplitHead(t.Context(), view, separators))
+		requireSuccess(t, partitions.Maintenance.SplitHead(t.Context(), view, separators))
 	}
 }
 

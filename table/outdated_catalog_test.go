@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/nuvola-fleet/ledger"
+	"github.com/nuvola-fleet/ledger/internal/lab/jobtest"
 )
 
 // Inserts read nothing, so no fence shows the drop to a writer that refuses them locally.
@@ -23,7 +24,7 @@ func TestDroppedIndexRefusesNoInsert(t *testing.T) {
 				}
 				s, writer := newSchema(indexName), d.openDatabase()
 				requireSuccess(t, s.putAgent(t, writer, firstKey, agent{Name: "ada"}))
-				requireSuccess(t, s.agents.DropIndex(t.Context(), d.openDatabase(), indexName))
+				requireSuccess(t, s.agents.DropIndex(t.Context(), d.openDatabase(), indexName, jobtest.WithNewID()))
 				requireResult(writer.RunTransaction(t.Context(), func(tx *ledger.Tx) error {
 					for index, value := range agents {
 						s.agents.InsertRecord(tx, agentKey{firstKey.Org, 100 + index}, value)

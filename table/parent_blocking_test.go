@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"github.com/nuvola-fleet/ledger"
-	"github.com/nuvola-fleet/ledger/internal/lab/knownbug"
+	"github.com/nuvola-fleet/ledger/internal/lab/jobtest"
 	"github.com/nuvola-fleet/ledger/objectstore/faultstore"
 )
 
@@ -37,15 +37,10 @@ func TestDeletionOfParentBlocksNoOtherParent(t *testing.T) {
 				ctx, cancel := context.WithTimeout(t.Context(), 500*time.Millisecond)
 				defer cancel()
 				writeErr = putAgents(ctx, getOrg(1), 0, 1)
-			}))), getOrg(0)))
+			}))), getOrg(0), jobtest.WithNewID()))
 		})
 		return writeErr
 	}
-	bug := knownbug.ExpectFailure(t, "tenant-deletion-blocks-writers")
 	requireSuccess(t, writeDuringDeletion(10))
-	if err := writeDuringDeletion(5000); errors.Is(err, ledger.ErrRetryable) {
-		bug.Errorf("beside the deletion of a large parent: %v, expected a commit", err)
-	} else {
-		requireSuccess(t, err)
-	}
+	requireSuccess(t, writeDuringDeletion(5000))
 }

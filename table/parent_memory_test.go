@@ -8,7 +8,10 @@ import (
 	"testing"
 
 	"github.com/nuvola-fleet/ledger"
+	"github.com/nuvola-fleet/ledger/internal/catalog"
 	"github.com/nuvola-fleet/ledger/internal/format/tree"
+	"github.com/nuvola-fleet/ledger/internal/jobs/recordremoval"
+	"github.com/nuvola-fleet/ledger/internal/jobs/tenant"
 	"github.com/nuvola-fleet/ledger/objectstore/memstore"
 )
 
@@ -25,7 +28,7 @@ func TestCheckOfParentChangesFindsDuplicateInBoundedMemory(t *testing.T) {
 	items := NewTable[itemKey, int]("items", InGroup(group))
 	NewUniqueIndex(items, "value", func(_ itemKey, value int) int { return value })
 	var heapSizes []int64
-	source := func(_ context.Context, visit func(parentRecord) error) (err error) {
+	source := func(_ context.Context, visit func(tenant.ParentRecord) error) (err error) {
 		for id := 0; id <= changeCount && err == nil; id++ {
 			if id == changeCount/3 || id == changeCount {
 				var stats runtime.MemStats
@@ -33,14 +36,14 @@ func TestCheckOfParentChangesFindsDuplicateInBoundedMemory(t *testing.T) {
 				runtime.ReadMemStats(&stats)
 				heapSizes = append(heapSizes, int64(stats.HeapAlloc))
 			}
-			err = visit(parentRecord{Entry: tree.Entry{Key: items.declaration.makeKey(items.listing.records.keys.EncodeKey(itemKey{1, id})), Value: strconv.Itoa(id % changeCount)}})
+			err = visit(tenant.ParentRecord{Entry: tree.Entry{Key: items.declaration.MakeKey(items.listing.records.keys.EncodeKey(itemKey{1, id})), Value: strconv.Itoa(id % changeCount)}})
 		}
 		return err
 	}
-	err = group.runParentOperation(t.Context(), db, "restore_parent", 1, func(ctx context.Context, r *recordRange) error {
-		writer := newParentWriter(&parentSnapshot{recordRange: r, finder: tableFinder{catalog: &catalog{Tables: map[string]*storedTable{}}}}, nil, []Declaration{items})
-		writer.catalog.addTable(items.declaration)
-		_, err := writer.checkChanges(ctx, source)
+	err = group.runParentOperation(t.Context(), db, "restore_parent", 1, func(ctx context.Context, r *recordremoval.RecordRange) error {
+		writer := tenant.NewParentWriter(&tenant.ParentSnapshot{RecordRange: r, Finder: catalog.TableFinder{Catalog: &catalog.Catalog{Tables: map[string]*catalog.StoredTable{}}}}, nil, []*catalog.TableDeclaration{items.declaration})
+		writer.Catalog.AddTable(items.declaration)
+		_, err := writer.CheckChanges(ctx, source)
 		return err
 	})
 	if !errors.As(err, new(*UniquenessError)) {

@@ -14,6 +14,7 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
 	"github.com/nuvola-fleet/ledger/internal/format/tree"
+	"github.com/nuvola-fleet/ledger/internal/lab/jobtest"
 	"github.com/nuvola-fleet/ledger/internal/read"
 	"github.com/nuvola-fleet/ledger/table"
 	"github.com/nuvola-fleet/ledger/tuple"
@@ -70,13 +71,13 @@ func requireNoIndexData(t *testing.T, db *ledger.DB, buildErr error) {
 
 func TestPausedBuildWritesNothingAfterDropIndex(t *testing.T) {
 	runPausedBuilds(t, func(t *testing.T, db *ledger.DB) {
-		requireSuccess(t, newSchema().agents.DropIndex(t.Context(), db, "tag"))
+		requireSuccess(t, newSchema().agents.DropIndex(t.Context(), db, "tag", jobtest.WithNewID()))
 	}, requireNoIndexData)
 }
 
 func TestPausedBuildWritesNothingToRecreatedTable(t *testing.T) {
 	runPausedBuilds(t, func(t *testing.T, db *ledger.DB) {
-		requireSuccess(t, newSchema().agents.DropTable(t.Context(), db))
+		requireSuccess(t, newSchema().agents.DropTable(t.Context(), db, jobtest.WithNewID()))
 		newSchema().insertAgents(t, db, pausedAgentCount, pausedOrgCount)
 	}, func(t *testing.T, db *ledger.DB, buildErr error) {
 		requireNoIndexData(t, db, buildErr)
@@ -89,7 +90,7 @@ func TestPausedBuildDoesNotRegisterDroppedTable(t *testing.T) {
 		db := d.openDatabase()
 		newSchema().insertAgents(t, db, 1, 1)
 		requireNoIndexData(t, db, newSchema("tag").byTag.BuildIndex(t.Context(), db, table.BuildOptions{OnProgress: func(table.BuildProgress) {
-			requireSuccess(t, newSchema().agents.DropTable(t.Context(), db))
+			requireSuccess(t, newSchema().agents.DropTable(t.Context(), db, jobtest.WithNewID()))
 		}}))
 		requireError(t, getError(table.OpenCollection(t.Context(), db, newSchema().agents.GetName(), table.KindTable)), ledger.ErrNotFound)
 	})
@@ -99,7 +100,7 @@ func TestPausedBuildDoesNotRegisterDroppedTable(t *testing.T) {
 func TestBuildContinuesAfterDropOfAnotherTable(t *testing.T) {
 	runPausedBuilds(t, func(t *testing.T, db *ledger.DB) {
 		other := table.NewTable[string, string]("other", table.InGroup(Orgs))
-		requireSuccess(t, errors.Join(putValue(t, db, other, ""), other.DropTable(t.Context(), db)))
+		requireSuccess(t, errors.Join(putValue(t, db, other, ""), other.DropTable(t.Context(), db, jobtest.WithNewID())))
 	}, func(t *testing.T, db *ledger.DB, buildErr error) {
 		requireSuccess(t, buildErr)
 		newSchema("tag").requireConsistentIndexes(t, db, 1)
@@ -109,7 +110,7 @@ func TestBuildContinuesAfterDropOfAnotherTable(t *testing.T) {
 func TestPausedBuildStoresNoCheckpointWithErasedKey(t *testing.T) {
 	runPausedBuilds(t, func(t *testing.T, db *ledger.DB) {
 		for org := range pausedOrgCount {
-			requireSuccess(t, Orgs.EraseParent(t.Context(), db, getOrg(org)))
+			requireSuccess(t, Orgs.EraseParent(t.Context(), db, getOrg(org), jobtest.WithNewID()))
 		}
 	}, func(t *testing.T, db *ledger.DB, buildErr error) {
 		requireSuccess(t, buildErr)
@@ -134,8 +135,12 @@ func (d deployment) openStalledDatabase(runMeanwhile func()) *ledger.DB {
 func TestStalledDropKeepsSuccessor(t *testing.T) {
 	s := newSchema("tag")
 	for name, runDrop := range map[string]func(context.Context, *ledger.DB) error{
-		"table": s.agents.DropTable,
-		"index": func(ctx context.Context, db *ledger.DB) error { return s.agents.DropIndex(ctx, db, "tag") },
+		"table": func(ctx context.Context, db *ledger.DB) error {
+			return s.agents.DropTable(ctx, db, ledger.WithJobID("stalled"))
+		},
+		"index": func(ctx context.Context, db *ledger.DB) error {
+			return s.agents.DropIndex(ctx, db, "tag", ledger.WithJobID("stalled"))
+		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			runDeployment(t, 1, func(t *testing.T, d deployment) {
@@ -159,9 +164,9 @@ func TestRepeatedDropRemovesEntriesOfUnfencedBackfill(t *testing.T) {
 		s, db := newSchema("tag"), d.openDatabase()
 		s.putTaggedAgent(t, db)
 		entry := listInternalEntries(t, db, "tx")[0]
-		requireSuccess(t, s.agents.DropIndex(t.Context(), db, "tag"))
+		requireSuccess(t, s.agents.DropIndex(t.Context(), db, "tag", jobtest.WithNewID()))
 		writeInternalKey(t, db, head.Write{Key: entry.Key})
-		requireSuccess(t, s.agents.DropIndex(t.Context(), db, "tag"))
+		requireSuccess(t, s.agents.DropIndex(t.Context(), db, "tag", jobtest.WithNewID()))
 		requireEntryCount(t, db, "tx", 0)
 	})
 }

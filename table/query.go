@@ -1,13 +1,18 @@
 package table
 
 import (
+	"cmp"
 	"encoding/base64"
 	"fmt"
+	"strconv"
 	"strings"
 	"time"
 
 	"github.com/nuvola-fleet/ledger"
+	"github.com/nuvola-fleet/ledger/internal/catalog"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
+	"github.com/nuvola-fleet/ledger/internal/format/streams"
+	"github.com/nuvola-fleet/ledger/internal/format/tree"
 	"github.com/nuvola-fleet/ledger/internal/read"
 	"github.com/nuvola-fleet/ledger/internal/txn"
 	"github.com/nuvola-fleet/ledger/tuple"
@@ -46,8 +51,8 @@ type Page[K, V any] struct {
 	Cursor string
 }
 
-func (q Query) getScan(l layout, encodePrefix func(tuple.Tuple) (string, error)) (read.Scan, error) {
-	if q.getInterval() != nil && l.interval == nil {
+func (q Query) getScan(l catalog.Layout, encodePrefix func(tuple.Tuple) (string, error)) (read.Scan, error) {
+	if q.getInterval() != nil && l.Interval == nil {
 		return read.Scan{}, fmt.Errorf("%w: the query has Since or Until, and the collection is not a log", ledger.ErrInvalidArgument)
 	}
 	var bounds [3]string
@@ -59,29 +64,48 @@ func (q Query) getScan(l layout, encodePrefix func(tuple.Tuple) (string, error))
 		if len(encoded) > ledger.MaxKeySize {
 			return read.Scan{}, fmt.Errorf("%w: a bound of the query has %d bytes, the limit is %d", ledger.ErrTooLarge, len(encoded), ledger.MaxKeySize)
 		}
-		bounds[index] = l.makeKey(encoded)
+		bounds[index] = l.MakeKey(encoded)
 	}
 	keys := keyrange.ForPrefix(bounds[0]).IntersectRange(keyrange.Range{Start: bounds[1]})
 	if len(q.End) > 0 {
 		keys = keys.IntersectRange(keyrange.Range{End: bounds[2]})
 	}
 	if q.After != "" {
-		lastKey, isValid := l.parsePosition(q.After)
+		lastKey, isValid := parsePosition(l, q.After)
 		if !isValid {
 			return read.Scan{}, fmt.Errorf("%w: Query.After is not the Position of a record", ledger.ErrInvalidArgument)
 		}
 		keys = keys.GetRemainder(lastKey, q.Reverse)
 	}
-	return read.Scan{Keys: keys, Reverse: q.Reverse, Limit: q.Limit}, read.CheckLimit(q.Limit)
+	return read.Scan{Keys: keys, Reverse: q.Reverse, Limit: q.Limit, AcknowledgesGaps: true, AcknowledgedGapTimestamp: q.After.getGapTimestamp()}, read.CheckLimit(q.Limit)
 }
 
 // parsePosition reverses getPosition.
-func (l layout) parsePosition(position Position) (key string, isValid bool) {
+func parsePosition(l catalog.Layout, position Position) (key string, isValid bool) {
 	text, hasMarker := strings.CutPrefix(string(position), positionMarker)
+	text, _, _ = strings.Cut(text, gapSeparator)
 	suffix, err := base64.RawURLEncoding.DecodeString(text)
-	return l.prefix + string(suffix), hasMarker && err == nil && len(suffix) <= txn.MaxKeySize
+	return l.Prefix + string(suffix), hasMarker && err == nil && len(suffix) <= txn.MaxKeySize
 }
 
-func (l layout) getPosition(key string) Position {
-	return Position(positionMarker + base64.RawURLEncoding.EncodeToString([]byte(key[len(l.prefix):])))
+func getPosition(l catalog.Layout, key string) Position {
+	return Position(positionMarker + base64.RawURLEncoding.EncodeToString([]byte(key[len(l.Prefix):])))
+}
+
+// gapSeparator precedes the read.Scan.AcknowledgedGapTimestamp in the Position of an event that an import
+// has returned below a gap of its stream. A listing that began after the gap can so continue across it.
+const gapSeparator = "."
+
+// getListedPosition is getPosition for an entry of a scan of getScan.
+func getListedPosition(l catalog.Layout, listed *tree.Entry) Position {
+	if listed.EndTimestamp == 0 || streams.GetPosition(listed.Key) == "" {
+		return getPosition(l, listed.Key)
+	}
+	return getPosition(l, listed.Key) + Position(gapSeparator+strconv.FormatUint(listed.EndTimestamp, 10))
+}
+
+func (p Position) getGapTimestamp() uint64 {
+	_, text, _ := strings.Cut(string(p), gapSeparator)
+	timestamp, _ := strconv.ParseUint(cmp.Or(text, "0"), 10, 64) // Other text acknowledges no gap.
+	return timestamp
 }

@@ -12,6 +12,7 @@ import (
 
 	"github.com/nuvola-fleet/ledger"
 	"github.com/nuvola-fleet/ledger/admin"
+	"github.com/nuvola-fleet/ledger/internal/lab/jobtest"
 	"github.com/nuvola-fleet/ledger/ledgertest"
 	"github.com/nuvola-fleet/ledger/objectstore"
 	"github.com/nuvola-fleet/ledger/table"
@@ -33,10 +34,10 @@ func TestDropsReportVersionedBucket(t *testing.T) {
 	runDeployment(t, 1, func(t *testing.T, d deployment) {
 		s, db := newSchema("name"), d.openWithStore(versionedStore{d.database.GetStore()})
 		requireSuccess(t, s.putAgent(t, db, firstKey, agent{Name: "ada"}))
-		requireError(t, s.agents.DropIndex(t.Context(), db, "name"), ledger.ErrVersionedBucket)
-		requireError(t, s.agents.DropTable(t.Context(), db), ledger.ErrVersionedBucket)
+		requireError(t, s.agents.DropIndex(t.Context(), db, "name", jobtest.WithNewID()), ledger.ErrVersionedBucket)
+		requireError(t, s.agents.DropTable(t.Context(), db, ledger.WithJobID("drop")), ledger.ErrVersionedBucket)
 		requireError(t, getError(s.agents.LoadRecord(t.Context(), db, firstKey)), ledger.ErrNotFound)
-		requireError(t, table.FinishDrops(t.Context(), db), ledger.ErrVersionedBucket)
+		requireError(t, getError(admin.ResumeJob(t.Context(), db, "drop")), ledger.ErrVersionedBucket)
 	})
 }
 
@@ -106,7 +107,7 @@ func TestErasureDuringReadRepeatsClosure(t *testing.T) {
 					t.Fatal("getCount=0, expected a delayed GET")
 				}
 				requireSuccess(t, s.putAgent(t, other, firstKey, agent{Name: "bob"}))
-				requireSuccess(t, s.agents.EraseHistory(ctx, other, firstKey))
+				requireSuccess(t, s.agents.EraseHistory(ctx, other, firstKey, jobtest.WithNewID()))
 				close(gate.released)
 				requireSuccess(t, <-result)
 			})
@@ -172,8 +173,8 @@ func TestReadOnlyDatabaseReadsIndexOfDroppedTable(t *testing.T) {
 	runDeployment(t, 1, func(t *testing.T, d deployment) {
 		s, db, other := newSchema("name"), d.openDatabase(), d.openDatabase()
 		requireSuccess(t, s.putAgent(t, db, firstKey, agent{Name: "ada"}))
-		requireSuccess(t, s.agents.DropIndex(t.Context(), db, "name"))
-		requireSuccess(t, s.agents.DropTable(t.Context(), other))
+		requireSuccess(t, s.agents.DropIndex(t.Context(), db, "name", jobtest.WithNewID()))
+		requireSuccess(t, s.agents.DropTable(t.Context(), other, jobtest.WithNewID()))
 		requireSuccess(t, admin.SetReadOnly(t.Context(), other, true))
 		requireError(t, getError(s.byName.LoadRecord(t.Context(), db, "ada")), ledger.ErrNotFound)
 	})

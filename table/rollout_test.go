@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/nuvola-fleet/ledger"
+	"github.com/nuvola-fleet/ledger/internal/lab/jobtest"
 	"github.com/nuvola-fleet/ledger/objectstore/faultstore"
 	"github.com/nuvola-fleet/ledger/table"
 )
@@ -83,7 +84,7 @@ func TestRestartedOlderReleaseDoesNotRebuildDroppedIndex(t *testing.T) {
 	runDeployment(t, 2, func(t *testing.T, d deployment) {
 		older, current, db := newSchema("name"), newSchema(), d.openDatabase()
 		requireSuccess(t, older.buildNameIndex(t.Context(), db))
-		requireSuccess(t, current.agents.DropIndex(t.Context(), db, "name"))
+		requireSuccess(t, current.agents.DropIndex(t.Context(), db, "name", jobtest.WithNewID()))
 
 		restarted := d.openDatabase()
 		requireError(t, older.buildNameIndex(t.Context(), restarted), table.ErrIndexDropped)

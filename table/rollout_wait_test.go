@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/nuvola-fleet/ledger"
+	"github.com/nuvola-fleet/ledger/internal/lab/jobtest"
 	"github.com/nuvola-fleet/ledger/table"
 )
 
@@ -54,7 +55,7 @@ func TestUntypedDropLetsOlderReleaseWriteAgain(t *testing.T) {
 		requireError(t, newSchema().putAgent(t, olderInstance, secondKey, agent{Name: "bob"}), table.ErrSchemaMismatch)
 
 		collection := requireResult(table.OpenCollection(t.Context(), operator, s.agents.GetName(), table.KindTable))(t)
-		requireSuccess(t, collection.DropIndex(t.Context(), operator, "name"))
+		requireSuccess(t, collection.DropIndex(t.Context(), operator, "name", jobtest.WithNewID()))
 		requireSuccess(t, newSchema().putAgent(t, olderInstance, secondKey, agent{Name: "bob"}))
 		requireSuccess(t, s.putAgent(t, d.openDatabase(), firstKey, agent{Name: "cy"}))
 	})

@@ -10,6 +10,7 @@ import (
 	"github.com/nuvola-fleet/ledger/admin"
 	"github.com/nuvola-fleet/ledger/internal/base/config"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
+	"github.com/nuvola-fleet/ledger/internal/lab/jobtest"
 	"github.com/nuvola-fleet/ledger/ledgertest"
 	"github.com/nuvola-fleet/ledger/table"
 )
@@ -63,7 +64,7 @@ func TestSnapshotOfDroppedIndexAgreesWithTable(t *testing.T) {
 		requireSuccess(t, s.putAgent(t, d.openDatabase(withClockOffset(time.Hour)), secondKey, agent{Name: "second"}))
 		time.Sleep(time.Second) // The writer resolves its intent.
 		asOf := ledger.AsOf(requireResult(s.byName.LoadRecord(t.Context(), reader, "second"))(t).Timestamp)
-		requireSuccess(t, s.agents.DropIndex(t.Context(), db, "name"))
+		requireSuccess(t, s.agents.DropIndex(t.Context(), db, "name", jobtest.WithNewID()))
 		requireSuccess(t, s.putAgent(t, db, firstKey, agent{Name: "renamed"}))
 
 		_, err := s.byName.LoadRecord(t.Context(), reader, "first", asOf)

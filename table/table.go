@@ -3,52 +3,26 @@ package table
 import (
 	"fmt"
 	"reflect"
-	"slices"
-	"strings"
 	"sync"
 	"sync/atomic"
 
 	"github.com/nuvola-fleet/ledger"
+	"github.com/nuvola-fleet/ledger/internal/catalog"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/format/tree"
+	"github.com/nuvola-fleet/ledger/internal/indexing"
+	"github.com/nuvola-fleet/ledger/internal/jobs/schema"
 )
 
 // Table is a declaration of records with keys of type K and values of type V. It is safe for concurrent use.
 type Table[K, V any] struct {
 	pointReads[K, V]
 	listing[K, V]
-	declaration *tableDeclaration
+	declaration *catalog.TableDeclaration
 
-	// indexFunctions has the function of each of declaration.indexes, under the same mutex.
+	// indexFunctions has the function of each of declaration.indexes.
 	indexFunctions []func(K, V) []string
-}
-
-// tableDeclaration is the part of a Table that does not depend on its types.
-type tableDeclaration struct {
-	layout
-	name, keyType string
-	// computeValues returns the encoded values of a record for each of indexes.
-	computeValues func(record tree.Entry, indexes []*boundIndex) ([][]string, error)
-	// hasCopiedValues means that computeValues returns the values of an export or an earlier state, and calls no function.
-	hasCopiedValues bool
-	// restoreFields is restoreUnknownFields with the table's codec. It is nil if the value type has no fields or elements.
-	restoreFields func(stored, next []byte) ([]byte, error)
-
-	mutex   sync.RWMutex
-	indexes []*indexDeclaration
-}
-
-func newTableDeclaration[K, V any](records *collection[K, V]) *tableDeclaration {
-	return &tableDeclaration{
-		layout: records.layout, name: records.name,
-		keyType: fmt.Sprintf("(%s) parent=%d", strings.Join(records.keys.GetElementTypes(), ", "), records.parentLength),
-	}
-}
-
-func (d *tableDeclaration) getIndexes() []*indexDeclaration {
-	d.mutex.RLock()
-	defer d.mutex.RUnlock()
-	return d.indexes
+	functionMutex  sync.RWMutex
 }
 
 // NewTable declares a table whose values are stored as JSON. K is any type that package tuple supports.
@@ -58,36 +32,31 @@ func NewTable[K, V any](name string, options ...Option) *Table[K, V] {
 
 // NewTableWithCodec is NewTable with another encoding of the values.
 func NewTableWithCodec[K, V any](name string, codec Codec[V], options ...Option) *Table[K, V] {
-	records := newCollection[K](tableTag, name, codec, options)
-	records.hasIndexes = new(atomic.Bool)
+	records := newCollection[K](catalog.TableTag, name, codec, options)
+	records.HasIndexes = new(atomic.Bool)
 	t := &Table[K, V]{pointReads: pointReads[K, V]{records}, listing: newListing(records)}
-	t.declaration = newTableDeclaration(records)
-	t.declaration.computeValues = t.computeValues
+	t.declaration = catalog.NewTableDeclaration(records.Layout, records.name, records.keys.GetElementTypes())
+	t.declaration.ComputeValues, t.declaration.BuildIndexIfEmpty = t.computeValues, schema.BuildIndexIfEmpty
 	if mayHaveUnknownFields(reflect.TypeFor[V]()) {
-		t.declaration.restoreFields = func(stored, next []byte) ([]byte, error) { return restoreUnknownFields(codec, stored, next) }
+		t.declaration.RestoreFields = func(stored, next []byte) ([]byte, error) { return restoreUnknownFields(codec, stored, next) }
 	}
 	return t
 }
 
 // GetName returns the name that errors use: "group/name" in a group.
-func (t *Table[K, V]) GetName() string { return t.declaration.name }
+func (t *Table[K, V]) GetName() string { return t.declaration.Name }
 
-func (t *Table[K, V]) addIndex(index *indexDeclaration, function func(K, V) []string) {
-	d := t.declaration
-	d.mutex.Lock()
-	defer d.mutex.Unlock()
-	if slices.ContainsFunc(d.indexes, func(other *indexDeclaration) bool { return other.name == index.name }) {
-		panic(fmt.Sprintf("table: table %q has two indexes named %q", d.name, index.name))
-	}
-	d.hasIndexes.Store(true)
-	index.ordinal = len(d.indexes)
-	d.indexes, t.indexFunctions = append(d.indexes, index), append(t.indexFunctions, function)
+func (t *Table[K, V]) addIndex(index *catalog.IndexDeclaration, function func(K, V) []string) {
+	t.functionMutex.Lock()
+	defer t.functionMutex.Unlock()
+	t.declaration.AddIndex(index)
+	t.indexFunctions = append(t.indexFunctions, function)
 }
 
 // computeValues decodes the stored form even of a record that has just been
 // encoded. A codec may lose detail, and the write that later checks the entries
 // has only the stored form.
-func (t *Table[K, V]) computeValues(entry tree.Entry, indexes []*boundIndex) (values [][]string, err error) {
+func (t *Table[K, V]) computeValues(entry tree.Entry, indexes []*catalog.BoundIndex) (values [][]string, err error) {
 	// A backfill calls the functions on goroutines where the application cannot recover.
 	defer func() {
 		if cause := recover(); cause != nil {
@@ -98,12 +67,12 @@ func (t *Table[K, V]) computeValues(entry tree.Entry, indexes []*boundIndex) (va
 	if err != nil {
 		return nil, err
 	}
-	t.declaration.mutex.RLock()
+	t.functionMutex.RLock()
 	functions := t.indexFunctions
-	t.declaration.mutex.RUnlock()
+	t.functionMutex.RUnlock()
 	values = make([][]string, len(indexes))
 	for position, index := range indexes {
-		values[position] = functions[index.ordinal](record.Key, record.Value)
+		values[position] = functions[index.Ordinal](record.Key, record.Value)
 	}
 	return values, nil
 }
@@ -134,11 +103,25 @@ func (t *Table[K, V]) DeleteRecord(tx *ledger.Tx, key K) {
 }
 
 func (t *Table[K, V]) addWrite(tx *ledger.Tx, operation head.Operation, key K, value V, isReplacement bool) {
-	state := getWriteState(tx)
+	state := indexing.GetWriteState(tx)
 	write, err := t.listing.records.encodeWrite(operation, key, value)
 	if err != nil {
 		state.Transaction.RecordError(err)
 		return
 	}
-	state.addRecordWrite(t.declaration, write, isReplacement)
+	state.AddRecordWrite(t.declaration, write, isReplacement)
 }
+
+func listDeclarations(tables []Declaration) (declarations []*catalog.TableDeclaration) {
+	for _, table := range tables {
+		declarations = append(declarations, table.getDeclaration())
+	}
+	return declarations
+}
+
+// Declaration is a *Table of any types.
+type Declaration interface {
+	getDeclaration() *catalog.TableDeclaration
+}
+
+func (t *Table[K, V]) getDeclaration() *catalog.TableDeclaration { return t.declaration }

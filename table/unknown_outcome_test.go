@@ -7,14 +7,19 @@ import (
 	"testing"
 
 	"github.com/nuvola-fleet/ledger"
+	"github.com/nuvola-fleet/ledger/internal/lab/jobtest"
 	"github.com/nuvola-fleet/ledger/table"
 )
 
 func TestSchemaChangeReportsUnknownOutcome(t *testing.T) {
 	s := newSchema("tag")
 	for name, changeSchema := range map[string]func(context.Context, *ledger.DB) error{
-		"DropTable": s.agents.DropTable,
-		"DropIndex": func(ctx context.Context, db *ledger.DB) error { return s.agents.DropIndex(ctx, db, "tag") },
+		"DropTable": func(ctx context.Context, db *ledger.DB) error {
+			return s.agents.DropTable(ctx, db, jobtest.WithNewID())
+		},
+		"DropIndex": func(ctx context.Context, db *ledger.DB) error {
+			return s.agents.DropIndex(ctx, db, "tag", jobtest.WithNewID())
+		},
 		"BuildIndex": func(ctx context.Context, db *ledger.DB) error {
 			return newSchema("tag", "placement").byPlacement.BuildIndex(ctx, db, table.BuildOptions{RefuseOlderWriters: true})
 		},
@@ -49,8 +54,12 @@ func TestUnknownOutcomeOfRegistrationIsRetryable(t *testing.T) {
 func TestInterruptedSchemaChangeIsNotCalledUnapplied(t *testing.T) {
 	s := newSchema("tag")
 	for name, changeSchema := range map[string]func(context.Context, *ledger.DB) error{
-		"DropTable": s.agents.DropTable,
-		"DropIndex": func(ctx context.Context, db *ledger.DB) error { return s.agents.DropIndex(ctx, db, "tag") },
+		"DropTable": func(ctx context.Context, db *ledger.DB) error {
+			return s.agents.DropTable(ctx, db, jobtest.WithNewID())
+		},
+		"DropIndex": func(ctx context.Context, db *ledger.DB) error {
+			return s.agents.DropIndex(ctx, db, "tag", jobtest.WithNewID())
+		},
 		"BuildIndex": func(ctx context.Context, db *ledger.DB) error {
 			return newSchema("tag", "placement").byPlacement.BuildIndex(ctx, db, table.BuildOptions{RefuseOlderWriters: true})
 		},

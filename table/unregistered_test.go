@@ -9,6 +9,7 @@ import (
 
 	"github.com/nuvola-fleet/ledger"
 	"github.com/nuvola-fleet/ledger/admin"
+	"github.com/nuvola-fleet/ledger/internal/lab/jobtest"
 	"github.com/nuvola-fleet/ledger/table"
 	"github.com/nuvola-fleet/ledger/tuple"
 )
@@ -17,7 +18,7 @@ import (
 func (d deployment) openWithDroppedTable(t *testing.T) (schema, *ledger.DB) {
 	s, db := newSchema("name"), d.openDatabase()
 	requireSuccess(t, s.putAgent(t, db, firstKey, agent{Name: "ada"}))
-	requireSuccess(t, s.agents.DropTable(t.Context(), db))
+	requireSuccess(t, s.agents.DropTable(t.Context(), db, jobtest.WithNewID()))
 	return s, db
 }
 
@@ -115,7 +116,7 @@ func TestWaitWithoutVersionedIndexEndsOnlyForItsQuery(t *testing.T) {
 						defer cancel()
 						requireSuccess(t, errors.Join(s.putAgent(t, db, agentKey{getOrg(3), 3}, agent{Name: "abe"}), s.putAgent(t, db, firstKey, agent{Name: "amy"})))
 						if state == "dropped" {
-							requireSuccess(t, s.agents.DropTable(ctx, db))
+							requireSuccess(t, s.agents.DropTable(ctx, db, jobtest.WithNewID()))
 						} else {
 							requireSuccess(t, admin.SetReadOnly(ctx, db, true))
 						}

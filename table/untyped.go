@@ -4,9 +4,9 @@ import (
 	"context"
 	"fmt"
 	"slices"
-	"strings"
 
 	"github.com/nuvola-fleet/ledger"
+	"github.com/nuvola-fleet/ledger/internal/catalog"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
 	"github.com/nuvola-fleet/ledger/tuple"
@@ -41,12 +41,12 @@ func OpenCollection(ctx context.Context, db *ledger.DB, name string, kind Kind) 
 		return nil, fmt.Errorf("%w: kind is %q, expected one of %v", ledger.ErrInvalidArgument, kind, kinds)
 	}
 	var info CollectionInfo
-	s := newCollectionSearch(db)
-	if err := s.engine.RunOperation(ctx, "load_catalog", s.addTables); err != nil {
+	s := catalog.NewCollectionSearch(db)
+	if err := s.Engine.RunOperation(ctx, "load_catalog", s.AddTables); err != nil {
 		return nil, err
 	}
-	err := s.engine.RunUnboundedOperation(ctx, "open_collection", func(ctx context.Context) (err error) {
-		info, err = s.searchCollection(ctx, name, kinds)
+	err := s.Engine.RunUnboundedOperation(ctx, "open_collection", func(ctx context.Context) (err error) {
+		info, err = s.SearchCollection(ctx, name, kinds)
 		return err
 	})
 	if err != nil {
@@ -55,71 +55,11 @@ func OpenCollection(ctx context.Context, db *ledger.DB, name string, kind Kind) 
 	return NewUntypedCollection(info), nil
 }
 
-// findCollection tries the catalog, a sample of the keys, all keys, all versions and then the erased streams.
-func (s *collectionSearch) findCollection(ctx context.Context, name string, kinds []Kind) (CollectionInfo, error) {
-	if err := s.addTables(ctx); err != nil {
-		return CollectionInfo{}, err
-	}
-	return s.searchCollection(ctx, name, kinds)
-}
-
-// searchCollection is findCollection after addTables.
-func (s *collectionSearch) searchCollection(ctx context.Context, name string, kinds []Kind) (CollectionInfo, error) {
-	steps := []func() error{func() error { return nil }} // A table needs no search.
-	addSearch := func(prefix string, isSample bool) {
-		steps = append(steps, func() error {
-			_, err := s.searchPrefix(ctx, prefix, isSample)
-			return err
-		})
-	}
-	var prefixes []string
-	switch groupName, _, isGrouped := strings.Cut(name, "/"); {
-	case slices.Equal(kinds, []Kind{KindTable}):
-	case isGrouped:
-		prefixes = []string{keyrange.TableNamespace + groupTag + nameCodec.EncodeKey(groupName)}
-		addSearch(prefixes[0], true)
-	default:
-		prefixes = []string{keyrange.TableNamespace + logTag + nameCodec.EncodeKey(name), keyrange.TableNamespace + counterTag + nameCodec.EncodeKey(name)}
-	}
-	for _, prefix := range prefixes {
-		addSearch(prefix, false)
-	}
-	for _, prefix := range prefixes {
-		steps = append(steps, func() error { return s.searchHistory(ctx, prefix) }, func() error { return s.addErasedLogs(ctx, prefix) })
-	}
-	for _, runSearch := range steps {
-		if err := runSearch(); err != nil {
-			return CollectionInfo{}, err
-		}
-		for _, kind := range kinds {
-			if info, isFound := s.found[collectionID{name, kind}]; isFound {
-				return info, nil
-			}
-		}
-	}
-	return CollectionInfo{}, fmt.Errorf("%w: the database has no collection %q of the kinds %v", ledger.ErrNotFound, name, kinds)
-}
-
-// addErasedLogs adds the logs with prefix that have had a stream erased.
-func (s *collectionSearch) addErasedLogs(ctx context.Context, prefix string) error {
-	erased, err := s.listErasedPrefixes(ctx, prefix)
-	for _, key := range erased {
-		if info, _ := parseCollectionKey(key); info.Kind == KindLog {
-			s.found[collectionID{info.Name, info.Kind}] = info
-		}
-	}
-	return err
-}
-
 // NewUntypedCollection returns the collection that info, from ListCollections, describes. It panics if info is invalid.
 func NewUntypedCollection(info CollectionInfo) *UntypedCollection {
-	name, keys := info.Name, untypedKeys(info.KeyTypes)
-	var options []Option
-	if groupName, memberName, isGrouped := strings.Cut(name, "/"); isGrouped {
-		name, options = memberName, []Option{withPlacement(groupName, info.KeyTypes[:info.ParentLength])}
-	}
+	keys := untypedKeys(info.KeyTypes)
 	records := &collection[tuple.Tuple, []byte]{keys: keys, values: BytesCodec[[]byte]{}, checkKey: keys.checkKey}
-	records.layout, records.name = newLayout(kindTags[info.Kind], name, keys, options)
+	records.Layout, records.name = catalog.NewStoredLayout(info), info.Name
 	if info.Kind == KindLog {
 		records.suffixSize = head.AppendSuffixSize
 		records.checkKey = func(tuple.Tuple) error {
@@ -136,15 +76,16 @@ func (c *UntypedCollection) GetIndex(name string) (*UntypedIndex, error) {
 		return nil, fmt.Errorf("%w: %s %q has no index %q", ledger.ErrNotFound, c.Info.Kind, c.Info.Name, name)
 	}
 	info, records := c.Info.Indexes[position], c.listing.records
-	d := info.parseDefinition()
-	d.table = newTableDeclaration(records)
-	return &UntypedIndex{listing[tuple.Tuple, []byte]{records, d, untypedKeys(d.valueTypes).EncodePrefix}, info}, nil
+	d := catalog.ParseDefinition(info)
+	d.Table = catalog.NewTableDeclaration(records.Layout, records.name, c.Info.KeyTypes)
+	return &UntypedIndex{listing[tuple.Tuple, []byte]{records, d, untypedKeys(d.ValueTypes).EncodePrefix}, info}, nil
 }
 
 // untypedKeys is the keyCodec of tuples with these element types.
 type untypedKeys []string
 
-func (k untypedKeys) GetElementTypes() []string                 { return k }
+func (k untypedKeys) GetElementTypes() []string { return k }
+
 func (k untypedKeys) DecodeKey(key string) (tuple.Tuple, error) { return tuple.DecodeTuple(key) }
 
 // EncodeKey takes a key that checkKey has accepted.
@@ -163,4 +104,13 @@ func (k untypedKeys) checkKey(key tuple.Tuple) error {
 		return fmt.Errorf("%w: key %v is incomplete, expected elements of types %v", ledger.ErrInvalidArgument, key, k)
 	}
 	return err
+}
+
+// GetKeyPrefix returns the prefix, in admin.NamespaceTable, of the records whose keys start with the elements of prefix.
+func (c *UntypedCollection) GetKeyPrefix(prefix tuple.Tuple) (string, error) {
+	encoded, err := tuple.EncodePrefix(prefix, c.Info.KeyTypes)
+	if err != nil {
+		return "", err
+	}
+	return c.listing.records.MakeKey(encoded)[len(keyrange.TableNamespace):], nil
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/nuvola-fleet/ledger/internal/base/config"
+	"github.com/nuvola-fleet/ledger/internal/lab/jobtest"
 	"github.com/nuvola-fleet/ledger/objectstore/faultstore"
 )
 
@@ -21,7 +22,7 @@ func TestVerifyIndexesSurvivesConcurrentDropIndex(t *testing.T) {
 			defer drop.Wait()
 			drop.Go(func() {
 				time.Sleep(time.Duration(roundTripCount) * slowRoundTrip)
-				if err := s.agents.DropIndex(t.Context(), db, "tag"); err != nil {
+				if err := s.agents.DropIndex(t.Context(), db, "tag", jobtest.WithNewID()); err != nil {
 					t.Error(err)
 				}
 			})

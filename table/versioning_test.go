@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/nuvola-fleet/ledger"
+	"github.com/nuvola-fleet/ledger/internal/lab/jobtest"
 	"github.com/nuvola-fleet/ledger/table"
 )
 
@@ -140,7 +141,7 @@ func TestLookupFailsOnceDroppedIndexAdmitsDuplicate(t *testing.T) {
 		requireResult(s.byName.LoadRecord(t.Context(), reader, "agent-0"))(t)
 		var drops sync.WaitGroup
 		defer drops.Wait()
-		drops.Go(func() { requireSuccess(t, s.agents.DropIndex(t.Context(), dropper, "name")) })
+		drops.Go(func() { requireSuccess(t, s.agents.DropIndex(t.Context(), dropper, "name", jobtest.WithNewID())) })
 		for writer := d.database.OpenInstance().DB; len(requireResult(s.agents.ListIndexes(t.Context(), writer))(t)) > 0; {
 			time.Sleep(roundTrip / 10)
 		}

@@ -35,11 +35,11 @@ func (l listing[K, V]) WaitForChange(ctx context.Context, db *ledger.DB, query Q
 		if r.isUnversioned() && !r.isReadOnly {
 			return errUnversioned
 		}
-		if r.isUnversioned() || r.index != nil && r.index.isUnregistered() {
+		if r.isUnversioned() || r.index != nil && r.index.IsUnregistered() {
 			return fallback.waitForTable(ctx, e, r)
 		}
 		keys = r.scan.Keys
-		isAwaited := r.layout.hasRecordKey
+		isAwaited := r.layout.HasRecordKey
 		if fallback.isStarted {
 			if err := e.OpenWait(ctx, &wait, keys, isAwaited, r.options.Fences); err != nil {
 				return err
@@ -72,10 +72,10 @@ type tableWait struct {
 
 // waitForTable returns nil if the query of r has changed since the first call, and otherwise errTableChanged once any record has.
 func (w *tableWait) waitForTable(ctx context.Context, e *engine.Engine, r snapshotRead) error {
-	table := r.index.table
-	fences := []head.Fence{{Prefix: table.prefix, Subject: table.name, Version: r.index.catalog.Version}}
+	table := r.index.Table
+	fences := []head.Fence{{Prefix: table.Prefix, Subject: table.Name, Version: r.index.Catalog.Version}}
 	var wait read.Wait
-	err := e.OpenWait(ctx, &wait, table.getAllKeys(), table.hasRecordKey, fences)
+	err := e.OpenWait(ctx, &wait, table.GetAllKeys(), table.HasRecordKey, fences)
 	isChanged := false
 	if err == nil && w.isStarted {
 		isChanged, err = w.hasQueryChanged(ctx, e, r)
@@ -85,26 +85,26 @@ func (w *tableWait) waitForTable(ctx context.Context, e *engine.Engine, r snapsh
 	if err != nil || isChanged {
 		return err
 	}
-	return cmp.Or(e.WaitForChange(ctx, &wait, table.getAllKeys(), table.hasRecordKey, fences), errTableChanged)
+	return cmp.Or(e.WaitForChange(ctx, &wait, table.GetAllKeys(), table.HasRecordKey, fences), errTableChanged)
 }
 
 func (w *tableWait) recordStart(ctx context.Context, e *engine.Engine, r snapshotRead) (err error) {
 	remover := removal.NewRemover(e)
-	w.recordTimestamp, err = remover.GetTimestamp(ctx, r.index.table.getAllKeys())
-	if err == nil && !r.index.isUnregistered() {
+	w.recordTimestamp, err = remover.GetTimestamp(ctx, r.index.Table.GetAllKeys())
+	if err == nil && !r.index.IsUnregistered() {
 		w.entryTimestamp, err = remover.GetTimestamp(ctx, r.scan.Keys)
 	}
-	w.isStarted, w.indexID = err == nil, r.index.stored.ID
+	w.isStarted, w.indexID = err == nil, r.index.Stored.ID
 	return err
 }
 
 // hasQueryChanged reports whether a commit after the start of w has written an entry of r, or the record of one.
 // A removal that may have destroyed the evidence counts too, and so does a replacement of the index.
 func (w *tableWait) hasQueryChanged(ctx context.Context, e *engine.Engine, r snapshotRead) (isChanged bool, err error) {
-	if w.indexID != 0 && w.indexID != r.index.stored.ID {
+	if w.indexID != 0 && w.indexID != r.index.Stored.ID {
 		return true, nil
 	}
-	if r.index.isUnregistered() {
+	if r.index.IsUnregistered() {
 		return false, nil
 	}
 	err = e.RunUnboundedOperation(ctx, "scan", func(ctx context.Context) error {

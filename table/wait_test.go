@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/nuvola-fleet/ledger"
+	"github.com/nuvola-fleet/ledger/internal/lab/jobtest"
 	"github.com/nuvola-fleet/ledger/ledgertest"
 	"github.com/nuvola-fleet/ledger/objectstore/faultstore"
 	"github.com/nuvola-fleet/ledger/table"
@@ -77,7 +78,7 @@ func TestWaitForChangeIgnoresIndexBuildAndReportsDrop(t *testing.T) {
 		if time.Sleep(time.Second); len(results) > 0 {
 			t.Fatalf("a wait has ended with err=%v, although no record has changed", <-results)
 		}
-		requireSuccess(t, s.agents.DropIndex(t.Context(), peers[1].DB, "name"))
+		requireSuccess(t, s.agents.DropIndex(t.Context(), peers[1].DB, "name", jobtest.WithNewID()))
 		requireError(t, <-results, table.ErrIndexNotReady)
 	})
 }
@@ -105,9 +106,11 @@ func TestWaitForChangeSeesFlushedDeletion(t *testing.T) {
 func TestIndexWaitSeesChangeBesideNewCatalog(t *testing.T) {
 	s, key := newSchema("name"), agentKey{"acme", 1}
 	for name, change := range map[string]func(*testing.T, *ledger.DB){
-		"table dropped": func(t *testing.T, db *ledger.DB) { requireSuccess(t, s.agents.DropTable(t.Context(), db)) },
+		"table dropped": func(t *testing.T, db *ledger.DB) {
+			requireSuccess(t, s.agents.DropTable(t.Context(), db, jobtest.WithNewID()))
+		},
 		"index rebuilt": func(t *testing.T, db *ledger.DB) {
-			requireSuccess(t, s.agents.DropIndex(t.Context(), db, "name"))
+			requireSuccess(t, s.agents.DropIndex(t.Context(), db, "name", jobtest.WithNewID()))
 			requireSuccess(t, s.byName.BuildIndex(t.Context(), db, table.BuildOptions{RebuildDropped: true}))
 			requireSuccess(t, s.putAgent(t, db, key, agent{Name: "second"}))
 		},

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/nuvola-fleet/ledger"
+	"github.com/nuvola-fleet/ledger/internal/lab/jobtest"
 	"github.com/nuvola-fleet/ledger/table"
 )
 
@@ -26,7 +27,7 @@ func TestRecordAboveEntryLimitIsImportedAndRestored(t *testing.T) {
 				return Orgs.ImportParent(ctx, db, firstKey.Org, bytes.NewReader(export.Bytes()), table.ImportOptions{})
 			},
 		} {
-			requireSuccess(t, Orgs.DeleteParent(ctx, db, firstKey.Org))
+			requireSuccess(t, Orgs.DeleteParent(ctx, db, firstKey.Org, jobtest.WithNewID()))
 			requireResult(writeParent())(t)
 			if record := requireResult(s.agents.LoadRecord(ctx, db, firstKey))(t); len(record.Value.Tags) != 2100 {
 				t.Fatalf("the record has %d tags, expected 2100", len(record.Value.Tags))

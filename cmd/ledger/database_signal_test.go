@@ -11,6 +11,7 @@ import (
 	"github.com/nuvola-fleet/ledger"
 	"github.com/nuvola-fleet/ledger/internal/engine"
 	"github.com/nuvola-fleet/ledger/internal/engine/removal"
+	"github.com/nuvola-fleet/ledger/internal/lab/jobtest"
 	"github.com/nuvola-fleet/ledger/internal/policy"
 )
 
@@ -42,7 +43,7 @@ func TestCanceledCommandReleasesErasureDelay(t *testing.T) {
 			tx.PutValue("key", []byte("secret"))
 			return nil
 		})
-		return errors.Join(err, db.EraseKey(ctx, "key"))
+		return errors.Join(err, db.EraseKey(ctx, "key", jobtest.WithNewID()))
 	})
 	if err != nil {
 		t.Errorf("erasure after the canceled command: %v", err)

@@ -7,17 +7,16 @@ import (
 	"fmt"
 	"iter"
 	"strings"
-	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/nuvola-fleet/ledger"
-	"github.com/nuvola-fleet/ledger/internal/engine/removal"
 	"github.com/nuvola-fleet/ledger/table"
 )
 
 const erasureNotes = `It shows what it will erase and asks, unless --yes is given. It returns once no stored object
-holds the values, and cannot be undone. Other instances keep running. If it is interrupted, run it again.`
+holds the values, and cannot be undone. Other instances keep running. If it is interrupted,
+run it again with the same --job.`
 
 // erasure is what one command destroys.
 type erasure struct {
@@ -34,7 +33,6 @@ func addKeepCurrentFlag(command *cobra.Command, keepsCurrent *bool) {
 }
 
 // requireConfirmation prints the result of describe and asks, unless --yes is given. participle names the action in the error.
-// It replaces the context of command with one whose start time is later by the wait for the answer.
 func requireConfirmation(command *cobra.Command, participle string, describe func() (string, error)) error {
 	if isConfirmed, _ := command.Flags().GetBool("yes"); isConfirmed {
 		return nil
@@ -44,12 +42,10 @@ func requireConfirmation(command *cobra.Command, participle string, describe fun
 		return err
 	}
 	command.PrintErrf("%s Type \"yes\" to continue: ", description)
-	askedAt := time.Now()
 	answer, _ := bufio.NewReader(command.InOrStdin()).ReadString('\n') // Any other answer, or none, declines.
 	if !strings.EqualFold(strings.TrimSpace(answer), "yes") {
 		return fmt.Errorf("nothing was %s; answer yes, or pass --yes", participle)
 	}
-	command.SetContext(removal.WithStartTime(command.Context(), removal.GetStartTime(command.Context()).Add(time.Since(askedAt))))
 	return nil
 }
 
@@ -61,13 +57,21 @@ func (e erasure) confirmAndErase(command *cobra.Command) error {
 	if err != nil {
 		return err
 	}
-	if err := e.erase(command.Context()); errors.Is(err, ledger.ErrVersionedBucket) {
-		return err
-	} else if err != nil {
-		return fmt.Errorf("the erasure is incomplete: %w", err)
+	if err := e.erase(command.Context()); err != nil {
+		return explainRemovalError("erasure", err)
 	}
 	command.PrintErrln("Erased.")
 	return nil
+}
+
+// explainRemovalError says how to continue, unless a repetition would get err too.
+func explainRemovalError(noun string, err error) error {
+	for _, final := range []error{ledger.ErrVersionedBucket, ledger.ErrConcurrentWrite, ledger.ErrInvalidArgument, ledger.ErrUpgradePending, ledger.ErrJobCanceled} {
+		if errors.Is(err, final) {
+			return err
+		}
+	}
+	return fmt.Errorf("the %s is incomplete; repeat it with the same --job: %w", noun, err)
 }
 
 func countMatches[Item any](items iter.Seq2[Item, error], isCounted func(Item) bool) (count int64, err error) {
@@ -111,7 +115,7 @@ func newEraseCommand() *cobra.Command {
 		GroupID: dataGroupID,
 		Short:   "Destroy all values of a key or a range, history included",
 		Long:    "Delete a key or a range, and destroy all its values.\n\n" + erasureNotes,
-		Example: "  ledger erase org/acme/api-token --keep-current\n  ledger erase --prefix user/ada/ --yes",
+		Example: "  ledger erase org/acme/api-token --keep-current --job ticket-4711\n  ledger erase --prefix user/ada/ --job ticket-4712 --yes",
 		Args: func(command *cobra.Command, operands []string) error {
 			for _, name := range []string{"prefix", "start", "end"} {
 				if flag := command.Flags().Lookup(name); flag.Changed && flag.Value.String() == "" {
@@ -140,14 +144,14 @@ func newEraseCommand() *cobra.Command {
 					return erasure{func() (string, error) {
 						return "the result of the call with idempotency key " + formatBytes(idempotencyKey) + ", which commits again if it is repeated", nil
 					}, func(ctx context.Context) error {
-						return db.EraseIdempotencyRecord(ctx, ledger.WithIdempotencyKey(idempotencyKey))
+						return db.EraseIdempotencyRecord(ctx, ledger.WithIdempotencyKey(idempotencyKey), getJobOption(command))
 					}}.confirmAndErase(command)
 				}
 				if len(operands) == 0 {
 					return erasure{func() (string, error) {
 						count, err := countMatches(db.ScanEntries(ctx, ledger.Query{Prefix: keys.Prefix, Start: keys.Start, End: keys.End}), entryExists)
 						return formatCount(count, "current value") + ", and all earlier values and idempotency records in the range", err
-					}, func(ctx context.Context) error { return db.EraseRange(ctx, keys) }}.confirmAndErase(command)
+					}, func(ctx context.Context) error { return db.EraseRange(ctx, keys, getJobOption(command)) }}.confirmAndErase(command)
 				}
 				key, erase := operands[0], db.EraseKey
 				if keepsCurrent {
@@ -156,11 +160,12 @@ func newEraseCommand() *cobra.Command {
 				return erasure{func() (string, error) {
 					values, err := describeValues(db.ScanHistory(ctx, key, ledger.HistoryQuery{}), entryExists, keepsCurrent)
 					return values + " of " + formatBytes(key), err
-				}, func(ctx context.Context) error { return erase(ctx, key) }}.confirmAndErase(command)
+				}, func(ctx context.Context) error { return erase(ctx, key, getJobOption(command)) }}.confirmAndErase(command)
 			}, ledger.WithoutCreate())
 		},
 	}
 	addConfirmationFlag(command)
+	addRequiredJobFlag(command)
 	addKeepCurrentFlag(command, &keepsCurrent)
 	command.Flags().StringVar(&keys.Prefix, "prefix", "", "erase the keys that start with `PREFIX`")
 	command.Flags().StringVar(&keys.Start, "start", "", "erase the keys from `KEY` on")
@@ -176,7 +181,7 @@ func newTableEraseCommand() *cobra.Command {
 		Use:     "erase NAME KEY...",
 		Short:   "Destroy a record with its index entries, a counter, or events",
 		Long:    "Delete a record or counter, and destroy all its values and index entries. In a log, KEY is a\nstream: all its events are destroyed. To destroy single events, give --position instead of KEY.\n\n" + erasureNotes,
-		Example: "  ledger table erase orgs/members acme ada",
+		Example: "  ledger table erase orgs/members acme ada --job ticket-4711",
 	}, new(bool), nil, func(command *cobra.Command, db *ledger.DB, collection *table.UntypedCollection, elements []string) error {
 		switch isLog := collection.Info.Kind == table.KindLog; {
 		case isLog && keepsCurrent || !isLog && len(positions) > 0:
@@ -195,11 +200,12 @@ func newTableEraseCommand() *cobra.Command {
 		return erasure{func() (string, error) {
 			values, err := describeValues(collection.ScanHistory(ctx, db, key, ledger.HistoryQuery{}), recordExists, keepsCurrent)
 			return fmt.Sprintf("%s of %s in %s, with their index entries", values, formatKey(key), collection.Info.Name), err
-		}, func(ctx context.Context) error { return erase(ctx, db, key) }}.confirmAndErase(command)
+		}, func(ctx context.Context) error { return erase(ctx, db, key, getJobOption(command)) }}.confirmAndErase(command)
 	})
 	command.Flag("json").Hidden = true
 	command.Flags().StringArrayVar(&positions, "position", nil, "erase only the event with this `POSITION`, which scan --json prints; repeatable")
 	addConfirmationFlag(command)
+	addRequiredJobFlag(command)
 	addKeepCurrentFlag(command, &keepsCurrent)
 	return command
 }
@@ -216,7 +222,7 @@ func eraseEvents(command *cobra.Command, db *ledger.DB, log *table.UntypedCollec
 	if len(selected) > 0 {
 		return erasure{func() (string, error) {
 			return formatCount(len(selected), "event") + " of " + log.Info.Name, nil
-		}, func(ctx context.Context) error { return log.EraseEvents(ctx, db, selected...) }}.confirmAndErase(command)
+		}, func(ctx context.Context) error { return log.EraseEvents(ctx, db, selected, getJobOption(command)) }}.confirmAndErase(command)
 	}
 	stream, err := parseKey(elements, log.Info.KeyTypes)
 	if err != nil {
@@ -225,5 +231,5 @@ func eraseEvents(command *cobra.Command, db *ledger.DB, log *table.UntypedCollec
 	return erasure{func() (string, error) {
 		count, err := countMatches(log.ScanRecords(ctx, db, table.Query{Prefix: stream}), recordExists)
 		return fmt.Sprintf("the stream %s of %s, which has %s", formatKey(stream), log.Info.Name, formatCount(count, "event")), err
-	}, func(ctx context.Context) error { return log.EraseStream(ctx, db, stream) }}.confirmAndErase(command)
+	}, func(ctx context.Context) error { return log.EraseStream(ctx, db, stream, getJobOption(command)) }}.confirmAndErase(command)
 }

@@ -62,7 +62,7 @@ func newRootCommand() *cobra.Command {
 	root.AddCommand(newGetCommand(), newListCommand(), newHistoryCommand(), newWatchCommand(), newResolveCommand(), newTableCommand())
 
 	addAdminCommands(root)
-	root.AddCommand(newUpgradeCommand())
+	root.AddCommand(newUpgradeCommand(), newJobsCommand())
 	root.AddCommand(newStoreCommand())
 	root.AddCommand(newChaosCommand(), newAuditCommand())
 	root.AddCommand(newBenchCommand(), newDemoCommand())

@@ -10,8 +10,6 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
-
-	"github.com/nuvola-fleet/ledger/internal/policy"
 )
 
 // tableStore is a file store that write-tables has filled.
@@ -54,12 +52,12 @@ func (s tableStore) runInterruptedCommand(line string, input io.Reader, beforeOp
 
 func TestCommandThatStallsBeforeItsOpenKeepsLaterCommits(t *testing.T) {
 	const putKey, getKey = "put p/k later", "get p/k"
-	const importParent, deleteParent, scanParent = "table import-parent --overwrite FILE", "table delete-parent orgs acme --yes", "table scan orgs/members acme"
+	const importParent, deleteParent, scanParent = "table import-parent --overwrite FILE", "table delete-parent orgs acme --yes --job removal", "table scan orgs/members acme"
 	for _, test := range []struct{ stalled, write, read string }{
-		{"erase p/k --yes", putKey, getKey},
-		{"erase p/k", putKey, getKey},
-		{"erase --prefix p/ --yes", putKey, getKey},
-		{"table erase-parent orgs acme --yes", importParent, scanParent},
+		{"erase p/k --yes --job removal", putKey, getKey},
+		{"erase p/k --job removal", putKey, getKey},
+		{"erase --prefix p/ --yes --job removal", putKey, getKey},
+		{"table erase-parent orgs acme --yes --job removal", importParent, scanParent},
 		{deleteParent, importParent, scanParent},
 		{importParent, deleteParent, scanParent},
 		{"table restore-parent orgs acme --to TIME --yes", deleteParent, scanParent},
@@ -79,10 +77,9 @@ func TestCommandThatStallsBeforeItsOpenKeepsLaterCommits(t *testing.T) {
 				}
 				store.requireCommand(expandLine(test.write))
 				expected = store.requireCommand(test.read)
-				time.Sleep(policy.RemovalStartTimeout)
 			})
-			if actual := store.requireCommand(test.read); actual != expected || !strings.Contains(stderr, "another call") || strings.Contains(stderr, "safe to retry") {
-				t.Errorf("output=%q stderr=%q, expected %q and a refusal", actual, stderr, expected)
+			if actual := store.requireCommand(test.read); actual != expected || strings.Contains(stderr, "ledger:") && !strings.Contains(stderr, "another call has changed the parent") {
+				t.Errorf("output=%q stderr=%q, expected %q and a replay", actual, stderr, expected)
 			}
 		})
 	}
@@ -95,12 +92,8 @@ func (f readerFunc) Read(buffer []byte) (int, error) { return f(buffer) }
 func TestErasureCoversValueThatPrecedesItsConfirmation(t *testing.T) {
 	t.Parallel()
 	store := newTableStore(t)
-	startedAt := time.Now()
-	stderr := store.runInterruptedCommand("erase p/k", readerFunc(func(buffer []byte) (int, error) {
-		openDuration := time.Since(startedAt)
+	stderr := store.runInterruptedCommand("erase p/k --job first", readerFunc(func(buffer []byte) (int, error) {
 		store.requireCommand("put p/k secret")
-		time.Sleep(openDuration)
-		time.Sleep(policy.RemovalStartTimeout)
 		return copy(buffer, "yes\n"), nil
 	}), func() {})
 	if history := store.requireCommand("history p/k"); strings.Contains(history, "secret") {

@@ -35,7 +35,7 @@ time is in RFC 3339. A string that starts with a double quote is a Go string lit
 	}
 	command.AddGroup(&cobra.Group{ID: dataGroupID, Title: "Commands:"})
 	command.AddCommand(newTableListCommand(), newTableGetCommand(), newTableScanCommand(), newTableLookupCommand(), newTableHistoryCommand(), newTableExportCommand())
-	command.AddCommand(newTableEraseCommand(), newTableEraseParentCommand(), newTableDropIndexCommand(), newTableFinishDropsCommand())
+	command.AddCommand(newTableEraseCommand(), newTableEraseParentCommand(), newTableDropIndexCommand())
 	command.AddCommand(newTableExportParentCommand(), newTableImportParentCommand(), newTableRestoreParentCommand(), newTableDeleteParentCommand())
 	return command
 }

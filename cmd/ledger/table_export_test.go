@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/nuvola-fleet/ledger"
+	"github.com/nuvola-fleet/ledger/internal/lab/jobtest"
 	"github.com/nuvola-fleet/ledger/ledgertest"
 	"github.com/nuvola-fleet/ledger/objectstore"
 	"github.com/nuvola-fleet/ledger/table"
@@ -47,7 +48,7 @@ func TestTableExportStartsAgainAfterErasure(t *testing.T) {
 		go func() {
 			defer close(store.release)
 			time.Sleep(time.Second)
-			if err := members.EraseRecord(t.Context(), eraser, "eve"); err != nil {
+			if err := members.EraseRecord(t.Context(), eraser, "eve", jobtest.WithNewID()); err != nil {
 				t.Error(err)
 			}
 		}()

@@ -17,8 +17,8 @@ func newTableDropIndexCommand() *cobra.Command {
 		Short:   "Remove an index, so that releases without it can write the table",
 		Long: `Remove an index and its entries. The records stay. Releases that do not declare the
 index can then write the table again. Those that do can still write, but not read the index.
-If it is interrupted, run it again.`,
-		Example:           "  ledger table drop-index orgs/members role --yes",
+If it is interrupted, run it again with the same --job.`,
+		Example:           "  ledger table drop-index orgs/members role --yes --job ticket-4711",
 		Args:              requireOperands("NAME", "INDEX"),
 		ValidArgsFunction: cobra.NoFileCompletions,
 		RunE: func(command *cobra.Command, operands []string) error {
@@ -26,27 +26,8 @@ If it is interrupted, run it again.`,
 		},
 	}
 	addConfirmationFlag(command)
+	addRequiredJobFlag(command)
 	return command
-}
-
-func newTableFinishDropsCommand() *cobra.Command {
-	return &cobra.Command{
-		Use:               "finish-drops",
-		GroupID:           dataGroupID,
-		Short:             "Complete every drop of a table or index that was interrupted",
-		Example:           "  ledger table finish-drops",
-		Args:              requireOperands(),
-		ValidArgsFunction: cobra.NoFileCompletions,
-		RunE: func(command *cobra.Command, _ []string) error {
-			return runWithDatabase(command, func(db *ledger.DB) error {
-				if err := table.FinishDrops(command.Context(), db); err != nil {
-					return err
-				}
-				command.PrintErrln("All drops are complete.")
-				return nil
-			}, ledger.WithoutCreate())
-		},
-	}
 }
 
 func dropIndex(command *cobra.Command, db *ledger.DB, tableName, indexName string) error {
@@ -64,7 +45,7 @@ func dropIndex(command *cobra.Command, db *ledger.DB, tableName, indexName strin
 	if err != nil {
 		return err
 	}
-	if err := collection.DropIndex(command.Context(), db, indexName); err != nil {
+	if err := collection.DropIndex(command.Context(), db, indexName, getJobOption(command)); err != nil {
 		return err
 	}
 	command.PrintErrln("Dropped.")

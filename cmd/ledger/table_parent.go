@@ -74,14 +74,17 @@ func newTableEraseParentCommand() *cobra.Command {
 		Use:     "erase-parent GROUP PARENT...",
 		Short:   "Destroy everything that one parent of a group has",
 		Long:    "Delete the records, index entries, events and counters of one parent, and destroy all their versions.\n\n" + erasureNotes,
-		Example: "  ledger table erase-parent orgs acme",
+		Example: "  ledger table erase-parent orgs acme --job ticket-4711",
 	}, func(command *cobra.Command, parent parentOperand) error {
 		return erasure{func() (string, error) {
 			counts, err := parent.describeRecords(command.Context())
 			return fmt.Sprintf("everything of %v, with all history, including %s", parent, counts), err
-		}, func(ctx context.Context) error { return parent.group.EraseParent(ctx, parent.db, parent.key) }}.confirmAndErase(command)
+		}, func(ctx context.Context) error {
+			return parent.group.EraseParent(ctx, parent.db, parent.key, getJobOption(command))
+		}}.confirmAndErase(command)
 	})
 	addConfirmationFlag(command)
+	addRequiredJobFlag(command)
 	return command
 }
 
@@ -92,7 +95,7 @@ func newTableDeleteParentCommand() *cobra.Command {
 		Use:     "delete-parent GROUP PARENT...",
 		Short:   "Delete everything that one parent of a group has, and keep its history",
 		Long:    "Delete the records, index entries, events and counters of one parent. \"restore-parent\" undoes that.\n\n" + parentWriteNotes,
-		Example: "  ledger table delete-parent orgs acme",
+		Example: "  ledger table delete-parent orgs acme --job ticket-4711",
 	}, func(command *cobra.Command, parent parentOperand) error {
 		err := requireConfirmation(command, "deleted", func() (string, error) {
 			counts, err := parent.describeRecords(command.Context())
@@ -101,13 +104,14 @@ func newTableDeleteParentCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		if err := parent.group.DeleteParent(command.Context(), parent.db, parent.key); err != nil {
-			return fmt.Errorf("the deletion is incomplete: %w", err)
+		if err := parent.group.DeleteParent(command.Context(), parent.db, parent.key, getJobOption(command)); err != nil {
+			return explainRemovalError("deletion", err)
 		}
 		command.PrintErrln("Deleted.")
 		return nil
 	})
 	addConfirmationFlag(command)
+	addRequiredJobFlag(command)
 	return command
 }
 

@@ -6,6 +6,7 @@ import (
 
 	"github.com/nuvola-fleet/ledger"
 	"github.com/nuvola-fleet/ledger/examples/fleetapi/service"
+	"github.com/nuvola-fleet/ledger/internal/lab/jobtest"
 	"github.com/nuvola-fleet/ledger/table"
 )
 
@@ -14,7 +15,7 @@ func TestOnlyRebuildIndexesCommandBuildsDroppedIndex(t *testing.T) {
 	members := table.NewTable[memberKey, map[string]string]("members", table.InGroup(table.NewGroup[string]("org")))
 	ctx, options := t.Context(), databaseOptions{storeURL: "file://" + t.TempDir()}
 	err := runWithDatabase(ctx, options, func(db *ledger.DB) error {
-		if err := errors.Join(service.BuildIndexes(ctx, db, table.BuildOptions{}), members.DropIndex(ctx, db, "folded-email")); err != nil {
+		if err := errors.Join(service.BuildIndexes(ctx, db, table.BuildOptions{}), members.DropIndex(ctx, db, "folded-email", jobtest.WithNewID())); err != nil {
 			return err
 		}
 		buildNewIndexes(ctx, db)

@@ -66,7 +66,7 @@ func OpenEngine(ctx context.Context, store objectstore.Store, settings *config.C
 	client.LogBucketExpiration()
 	resolver := conflict.NewResolver(partition.NewManager(client, dir))
 	sweeper := sweep.NewSweeper(resolver.Partitions, sweep.InstanceCheckCount)
-	resolver.Partitions.SweepObjects, resolver.Partitions.SweepListedObjects = sweeper.SweepEpochs, sweeper.SweepListedObjects
+	resolver.Partitions.Maintenance.SweepObjects, resolver.Partitions.Maintenance.SweepListedObjects = sweeper.SweepEpochs, sweeper.SweepListedObjects
 	resolver.Partitions.JoinPeers()
 	runner := txn.NewRunner(resolver)
 	resolver.Telemetry.ReportFailure(ctx, "select clock", runner.PrepareClock(ctx))
@@ -206,6 +206,10 @@ func (e *Engine) traceUnboundedOperation(ctx context.Context, name string, run f
 
 // explainClosing replaces the cancellation by Close with ErrClosed. An unknown outcome remains one.
 func (e *Engine) explainClosing(err error) error {
+	if unconfirmed, isUnconfirmed := errors.AsType[*txn.UnconfirmedFailureError](err); isUnconfirmed {
+		unconfirmed.Err = e.explainClosing(unconfirmed.Err)
+		return err
+	}
 	if errors.Is(err, context.Canceled) && !errors.Is(err, failure.ErrUnknownOutcome) && e.resolver.Tasks.GetContext().Err() != nil {
 		return failure.ErrClosed
 	}

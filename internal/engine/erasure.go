@@ -22,5 +22,5 @@ func (e *Engine) prepareMaintenance(ctx context.Context, name string) error {
 	if name != OperationErase && name != "collect_garbage" && name != "apply_retention" {
 		return nil
 	}
-	return e.resolver.Partitions.Directory.Format.RequireCurrentFormat(ctx)
+	return e.resolver.Partitions.Directory.Format.RequireWritableFormat(ctx)
 }

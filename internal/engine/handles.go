@@ -77,13 +77,15 @@ func (e *Engine) repeatCall(ctx context.Context, options read.Options, call func
 
 // TransactionOptions configures one read-write transaction.
 type TransactionOptions struct {
+	// JobID is valid only in the calls that run a job.
+	JobID string
+
 	IdempotencyKey    string
 	HasIdempotencyKey bool
 	// If IdempotencyPrefix is set, the record's key starts with the namespace and the prefix.
 	IdempotencyNamespace, IdempotencyPrefix string
 	RequestDigest                           string
-	IsFailureFinal, IsKeyReusable           bool
-	ReplaysLegacyValue                      bool
+	IsKeyReusable                           bool
 }
 
 // RunIdempotentTransaction is RunTransaction that commits at most once per key, unless that is the zero value.

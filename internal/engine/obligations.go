@@ -21,7 +21,7 @@ func (e *Engine) meetObligations(ctx context.Context, obligations *partition.Obl
 	ctx, cancel := context.WithTimeout(ctx, min(time.Until(deadline)/2, e.resolver.Store.GetDelay(policy.ObligationTimeout)))
 	defer cancel()
 	err := background.RunParallel(ctx, len(views), func(ctx context.Context, index int) error {
-		return errors.Join(e.resolver.ClearExpiredIntents(ctx, views[index]), e.resolver.Partitions.WaitForMaintenance(ctx, views[index].Keys.Start))
+		return errors.Join(e.resolver.ClearExpiredIntents(ctx, views[index]), e.resolver.Partitions.Maintenance.WaitForMaintenance(ctx, views[index].Keys.Start))
 	})
 	if ctx.Err() == nil {
 		e.resolver.Telemetry.ReportFailure(ctx, "resolve abandoned intent", err)

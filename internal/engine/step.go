@@ -94,7 +94,7 @@ func HideUnknownOutcome(err error) error {
 
 // isStepwiseChange reports whether the operation called name commits in steps, which a later failure does not undo.
 func isStepwiseChange(name string) bool {
-	return isErasure(name) || name == "build_index" || name == "delete_parent"
+	return isErasure(name) || name == "build_index" || name == "delete_parent" || name == "resume_job" || name == "cancel_job"
 }
 
 // interruptedChangeError is the ErrRetryable of such an operation. Only its last step was not applied.

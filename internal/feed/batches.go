@@ -11,17 +11,18 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
 	"github.com/nuvola-fleet/ledger/internal/format/tree"
 )
 
 const (
-	// A batch has about CacheSize/batchCacheRatio bytes, or MinFeedBatchSize if that is more.
+	// A feed collects about CacheSize/batchCacheRatio bytes before it delivers them, or MinFeedBatchSize if that is more.
 	batchCacheRatio = 12
+	// A batch ends at defaultMaxChangeCount changes or maxDeliveredSize bytes. One transaction can then write 16 keys for each change, and a cursor.
+	defaultMaxChangeCount, maxDeliveredSize = 250, 4 << 20
 	// maxValueLoadCount bounds the external values that a feed loads at once. A reference does not have the size of its value.
 	maxValueLoadCount = 32
-	// loadTimeMargin, in microseconds, covers the successive timestamps that a direct load gives to the versions of one key.
-	loadTimeMargin = 1000
 )
 
 // commitID identifies a transaction. The versions of a direct load may share one ID across timestamps.
@@ -49,21 +50,51 @@ func (f *follower) getLargeTimestampSize() int { return f.getBufferSize() + f.ge
 // markLargeTimestamp lets all changes at timestamp span batches if a direct load stored them, and reports whether it did.
 // A load can put a whole database at one timestamp. Commits share one only if they are concurrent, so they stay whole.
 func (f *follower) markLargeTimestamp(timestamp uint64) (bool, error) {
-	loadTime, err := f.findLoadTime()
-	if err != nil || timestamp > loadTime+loadTimeMargin {
+	lastLoaded, err := f.findLastLoadedTimestamp()
+	if err != nil || timestamp > lastLoaded {
 		return false, err
 	}
 	f.largeTimestamp = timestamp
 	return true, nil
 }
 
+// isDivisible reports whether the transaction of change need not be in one batch. A loaded version may belong to none.
+func (f *follower) isDivisible(change *tree.Entry) bool {
+	return f.options.SplitsTransactions || change.Transaction == tree.TransactionID{} || change.Timestamp == f.largeTimestamp || f.largeCommits[getCommitID(change)]
+}
+
+// appendGroup is the appends to one stream at one timestamp.
+type appendGroup struct {
+	prefix    string
+	timestamp uint64
+}
+
+// maySpanBatches reports whether change may precede the batch that completes its timestamp. An append never precedes one with a lower key.
 func (f *follower) maySpanBatches(change *tree.Entry) bool {
-	return !f.options.IsOrdered || change.Timestamp == f.largeTimestamp || f.largeCommits[getCommitID(change)]
+	if !f.isDivisible(change) || len(f.firstWholeAppends) == 0 {
+		return f.isDivisible(change)
+	}
+	prefix, _, isAppend := head.ParseAppendKey(change.Key)
+	firstKey, isShared := f.firstWholeAppends[appendGroup{prefix, change.Timestamp}]
+	return !isAppend || !isShared || change.Key < firstKey
+}
+
+func (f *follower) findFirstWholeAppends(changes []tree.Entry) map[appendGroup]string {
+	firstKeys := map[appendGroup]string{}
+	for index := range changes {
+		change := &changes[index]
+		if prefix, _, isAppend := head.ParseAppendKey(change.Key); isAppend && !f.isDivisible(change) {
+			group := appendGroup{prefix, change.Timestamp}
+			firstKeys[group] = min(cmp.Or(firstKeys[group], change.Key), change.Key)
+		}
+	}
+	return firstKeys
 }
 
 // sortForDelivery sorts by timestamp. Within one, the changes that may span batches come first, so that the others are
 // in the batch whose checkpoint reaches them. They are sorted by key, so that a cursor between them has few positions.
 func (f *follower) sortForDelivery(changes []tree.Entry) {
+	f.firstWholeAppends = f.findFirstWholeAppends(changes)
 	slices.SortFunc(changes, func(first, second tree.Entry) int {
 		if first.Timestamp != second.Timestamp {
 			return cmp.Compare(first.Timestamp, second.Timestamp)
@@ -107,12 +138,17 @@ func (f *follower) deliverBatches(ctx context.Context, changes []tree.Entry, nex
 
 // loadBatch returns how many of changes fill the next batch, and loads their values. It keeps changes in delivery order.
 func (f *follower) loadBatch(ctx context.Context, changes []tree.Entry) (count int, err error) {
+	fittingCount := 0 // The last count up to MaxChangeCount at which the batch may end.
 	for size, transactionSize, timestampSize := 0, 0, 0; count < len(changes); count++ {
 		change := &changes[count]
 		if count > 0 {
 			previous := &changes[count-1]
-			if size >= f.getBatchSize() && (previous.Timestamp != change.Timestamp || f.maySpanBatches(previous)) {
-				break
+			if previous.Timestamp != change.Timestamp || f.maySpanBatches(previous) {
+				if fittingCount = count; count >= f.options.MaxChangeCount || size >= min(f.getBatchSize(), maxDeliveredSize) {
+					break
+				}
+			} else if count >= f.options.MaxChangeCount && fittingCount > 0 {
+				return fittingCount, nil
 			}
 			if getCommitID(previous) != getCommitID(change) {
 				transactionSize = 0
@@ -127,12 +163,12 @@ func (f *follower) loadBatch(ctx context.Context, changes []tree.Entry) (count i
 			}
 		}
 		size, transactionSize = size+getMemorySize(change), transactionSize+getMemorySize(change)
-		if transactionSize > f.getLargeTransactionSize() && !f.maySpanBatches(change) {
+		if transactionSize > f.getLargeTransactionSize() && !f.isDivisible(change) {
 			f.largeCommits[getCommitID(change)] = true
 			f.sortForDelivery(changes)
 			return f.loadBatch(ctx, changes)
 		}
-		if timestampSize += getMemorySize(change); timestampSize > f.getLargeTimestampSize() && !f.maySpanBatches(change) {
+		if timestampSize += getMemorySize(change); timestampSize > f.getLargeTimestampSize() && !f.isDivisible(change) {
 			if isMarked, err := f.markLargeTimestamp(change.Timestamp); err != nil {
 				return 0, err
 			} else if isMarked {

@@ -19,8 +19,6 @@ const (
 	externalValueSize = 64 << 10
 	// entryOverhead is the memory of a tree.Entry without its strings.
 	entryOverhead = 72
-	// minSpan is the lowest span, in microseconds, after a round that has reached its ceiling.
-	minSpan = 100_000
 )
 
 func getMemorySize(change *tree.Entry) int {
@@ -51,6 +49,7 @@ func (f *follower) acceptChunk(ctx context.Context, c chunk) error {
 		f.scanned = f.scanned.raiseRange(position{p.keys, min(p.timestamp, ceiling)})
 	}
 	f.bufferChanges(c.changes, ceiling)
+	f.planner.recordChanges(c.changes, ceiling, f.getBatchSize())
 	if f.addGaps(c.gaps...); len(c.changes) > 0 {
 		f.bufferedReads = append(f.bufferedReads, bufferedRead{c.readAt, f.newest})
 	}
@@ -108,7 +107,8 @@ func (f *follower) dropLaterChanges(ctx context.Context) error {
 	ceiling := max(findMedianTimestamp(changes)-1, checkpoint+1)
 	f.requireCeiling(ceiling)
 	f.bufferChanges(changes, ceiling)
-	f.span, f.scanned = ceiling-checkpoint, f.scanned.clampTimestamps(0, ceiling)
+	f.planner.recordChanges(changes, ceiling, f.getBatchSize())
+	f.planner.span, f.scanned = ceiling-checkpoint, f.scanned.clampTimestamps(0, ceiling)
 	for _, p := range f.delivered {
 		f.scanned = f.scanned.raiseRange(p)
 	}
@@ -171,7 +171,7 @@ func (f *follower) deliverChanges(ctx context.Context, isOrdered bool) error {
 	}
 	// A consumer that stores its cursor beside the feed's keys moves the frontier. That alone causes no batch.
 	isAwaited := checkpoint > previous && (previous < max(f.newest, f.getRequiredTimestamp()) || checkpoint >= f.options.Until)
-	isDue := time.Since(f.deliveredAt) >= cmp.Or(f.options.CheckpointInterval, policy.FeedRefreshInterval)
+	isDue := time.Since(f.deliveredAt) >= cmp.Or(f.options.CheckpointInterval, policy.FeedRefreshInterval) || f.completesRefresh(next)
 	if len(f.buffered)+len(f.gaps) == 0 && !isAwaited && !isDue || slices.Equal(next, f.delivered) {
 		return nil
 	}

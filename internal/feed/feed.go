@@ -57,6 +57,8 @@ type Options[Timestamp ~uint64] struct {
 	IsOrdered          bool
 	CheckpointInterval time.Duration
 	AcceptsRemovals    bool
+	MaxChangeCount     int
+	SplitsTransactions bool
 }
 
 // Batch is a ledger.FeedBatch with internal keys.
@@ -91,7 +93,9 @@ type follower struct {
 	available              atomicmax.Uint64
 	chunks                 chan chunk
 	workerSlots, scanSlots *semaphore.Weighted
-	lastProtection         atomic.Pointer[protectionRequest]
+	// refreshes is the last result of planRefreshes.
+	refreshes      atomic.Pointer[[]position]
+	lastProtection atomic.Pointer[protectionRequest]
 
 	segments    []*segment
 	workers     sync.WaitGroup
@@ -108,14 +112,15 @@ type follower struct {
 	retainedSize int
 	// largeCommits has the transactions above the checkpoint that exceed getLargeTransactionSize.
 	largeCommits map[commitID]bool
+	// firstWholeAppends has the lowest key that a transaction that stays in one batch appends. sortForDelivery sets it.
+	firstWholeAppends map[appendGroup]string
 	// largeTimestamp is the last timestamp of a direct load whose small transactions have exceeded getLargeTimestampSize.
 	largeTimestamp uint64
-	// findLoadTime is bulk.FindLoadTime for this database. Only its first call sends requests.
-	findLoadTime func() (uint64, error)
+	// findLastLoadedTimestamp is bulk.FindLastTimestamp for this database. Only its first call sends requests.
+	findLastLoadedTimestamp func() (uint64, error)
 	// gaps has those that delivered has not passed. Each batch repeats them, because its changes may precede the missing ones.
-	gaps []Gap
-	// span is the distance from a ceiling that has been reached to the next.
-	span uint64
+	gaps    []Gap
+	planner ceilingPlanner
 	// newest is the highest timestamp of a change. pending has been due as the next checkpoint since pendingAt.
 	newest, pending uint64
 	pendingAt       time.Time
@@ -130,12 +135,14 @@ var errStopped = errors.New("the consumer has stopped the feed")
 // FollowChanges passes batches to yield until that returns false, or options.Until is reached.
 func FollowChanges[Timestamp ~uint64](ctx context.Context, reader read.Reader, selection Selection, options Options[Timestamp], yield func(Batch) bool) error {
 	until := cmp.Or(uint64(options.Until), head.MaxTimestamp)
-	f := &follower{reader: reader, selection: selection, yield: yield, span: head.MaxTimestamp, options: Options[uint64]{
+	f := &follower{reader: reader, selection: selection, yield: yield, planner: ceilingPlanner{span: head.MaxTimestamp}, options: Options[uint64]{
 		options.Cursor, uint64(options.After), options.StartsNow, until, options.IsOrdered, options.CheckpointInterval, options.AcceptsRemovals,
+		cmp.Or(options.MaxChangeCount, defaultMaxChangeCount), options.SplitsTransactions || !options.IsOrdered,
 	}}
 	f.chunks, f.workerSlots, f.scanSlots = make(chan chunk), semaphore.NewWeighted(maxWorkerCount), semaphore.NewWeighted(maxScanCount)
 	f.largeCommits = map[commitID]bool{}
 	f.ceiling.Store(until)
+	f.refreshes.Store(new([]position))
 	ctx, cancel := context.WithCancel(ctx)
 	defer func() {
 		cancel()
@@ -144,7 +151,9 @@ func FollowChanges[Timestamp ~uint64](ctx context.Context, reader read.Reader, s
 			s.cancelSubscription()
 		}
 	}()
-	f.findLoadTime = sync.OnceValues(func() (uint64, error) { return bulk.FindLoadTime(ctx, reader.Store, f.id.database) })
+	f.findLastLoadedTimestamp = sync.OnceValues(func() (uint64, error) {
+		return bulk.FindLastTimestamp(ctx, reader.Store, reader.Partitions.Directory.Names)
+	})
 	err := f.startFeed(ctx)
 	for err == nil && f.delivered.getMinTimestamp() < until {
 		err = f.runRound(ctx)
@@ -194,6 +203,8 @@ func (f *follower) findStart(ctx context.Context) (start frontier, err error) {
 		return nil, fmt.Errorf("%w: FeedOptions has both StartsNow and After", failure.ErrInvalidArgument)
 	case options.CheckpointInterval < 0:
 		return nil, fmt.Errorf("%w: FeedOptions.CheckpointInterval %v is negative", failure.ErrInvalidArgument, options.CheckpointInterval)
+	case options.MaxChangeCount < 0:
+		return nil, fmt.Errorf("%w: FeedOptions.MaxChangeCount %d is negative", failure.ErrInvalidArgument, options.MaxChangeCount)
 	case options.Cursor != "":
 		id, start, err := adoptCursor(ctx, f.reader.Partitions, options.Cursor, false)
 		if err != nil {
@@ -244,8 +255,7 @@ func (f *follower) runRound(ctx context.Context) error {
 		return err
 	}
 	if checkpoint := f.scanned.getMinTimestamp(); checkpoint >= f.ceiling.Load() {
-		f.span = min(max(2*f.span, minSpan), head.MaxTimestamp)
-		f.ceiling.Store(min(checkpoint+f.span, f.options.Until))
+		f.ceiling.Store(min(f.planner.planCeiling(checkpoint, f.getBufferSize()), f.options.Until))
 		return nil
 	}
 	return background.SleepFor(ctx, interval-time.Since(startedAt))

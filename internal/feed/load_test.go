@@ -2,15 +2,12 @@ package feed_test
 
 import (
 	"fmt"
-	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/nuvola-fleet/ledger"
 	"github.com/nuvola-fleet/ledger/admin"
-	"github.com/nuvola-fleet/ledger/internal/lab/knownbug"
-	"github.com/nuvola-fleet/ledger/ledgertest"
 )
 
 const maxLoadedBatchSize = 20 << 20
@@ -24,14 +21,9 @@ func summarizeLoadedFeed(t *testing.T, timestamp ledger.Timestamp, valueSize int
 		version := admin.Version{Value: make([]byte, valueSize), Timestamp: timestamp, TransactionID: ledger.TransactionID{1, byte(number), byte(number >> 8)}}
 		records[index] = admin.Record{Key: formatKey(index), Versions: []admin.Version{version}}
 	}
-	plan, err := admin.NewLoadPlan(nil, 0)
-	requireNoError(t, err)
-	database := ledgertest.NewDatabase(t)
-	requireNoError(t, plan.LoadPartition(t.Context(), database.GetStore(), 0, slices.Values(records)))
-	time.Sleep(time.Minute)
-	requireNoError(t, plan.CreateDatabase(t.Context(), database.GetStore()))
+	db := loadRecords(t, records)
 	options := ledger.FeedOptions{IsOrdered: true, Until: ledger.Timestamp(time.Now().UnixMicro())}
-	return summarizeFeed(t, database.OpenInstance().DB, options, len(records), restarts)
+	return summarizeFeed(t, db, options, len(records), restarts)
 }
 
 func TestOrderedFeedDividesLoadWithTransactionIDs(t *testing.T) {
@@ -54,13 +46,11 @@ func TestOrderedFeedDividesLoadWithTransactionIDs(t *testing.T) {
 	}
 }
 
-// The second release gave each partition of a LoadPlan a timestamp after the load time. A feed takes those versions for commits.
 func TestOrderedFeedDividesLoadAfterLoadTime(t *testing.T) {
-	expectation := knownbug.ExpectFailure(t, "ordered-batch-holds-whole-load")
 	synctest.Test(t, func(t *testing.T) {
 		summary := summarizeLoadedFeed(t, ledger.Timestamp(time.Now().Add(time.Second).UnixMicro()), 4000, false)
 		if summary.maxBatchSize > maxLoadedBatchSize {
-			expectation.Errorf("maxBatchSize=%d, expected at most %d", summary.maxBatchSize, maxLoadedBatchSize)
+			t.Errorf("maxBatchSize=%d, expected at most %d", summary.maxBatchSize, maxLoadedBatchSize)
 		}
 	})
 }

@@ -125,9 +125,9 @@ func changeLayout(ctx context.Context, db *ledger.DB, random *rand.Rand) {
 	switch view, err := partitions.LoadHead(ctx, key, partitions.RequireFresh()); {
 	case err != nil:
 	case view.Keys.Start != key && random.IntN(2) == 0:
-		_ = partitions.SplitHead(ctx, view, []string{key})
+		_ = partitions.Maintenance.SplitHead(ctx, view, []string{key})
 	default:
-		_ = partitions.MergeHead(ctx, view)
+		_ = partitions.Maintenance.MergeHead(ctx, view)
 	}
 }
 

@@ -20,19 +20,19 @@ func (f *follower) getRegistry() registry.Registry {
 	return registry.NewRegistry(f.reader.Store, f.reader.Partitions.Directory.Names)
 }
 
-// getNeededTimestamp returns the timestamp above which the last cursor needs all versions. A segment
-// whose changes have all been delivered needs only those of later commits, however old its position is.
+// getNeededTimestamp returns the timestamp above which the last cursor needs all versions. A segment whose changes have all
+// been delivered needs only those of later commits. Its position is protected from floors too, as far as planRefreshes lets it age.
 func (f *follower) getNeededTimestamp() (timestamp uint64, isRecent bool) {
 	now, _ := f.reader.Store.GetConfirmedTime()
 	recent := uint64(max(now.Add(-policy.FeedProtectionInterval).UnixMicro(), 0))
-	timestamp = recent
+	timestamp, lowest := recent, max(f.delivered.getMinTimestamp(), uint64(max(now.Add(-policy.MaxProtectedIdleTime).UnixMicro(), 0)))
 	for _, s := range f.segments {
 		delivered := f.delivered.selectRange(s.keys).getMinTimestamp()
 		if isCurrent := s.revision != 0 && !s.isBusy && delivered >= s.timestamp && time.Since(s.readAt) < policy.FeedProtectionInterval; !isCurrent {
 			timestamp = min(timestamp, delivered)
 		}
 	}
-	return timestamp, timestamp == recent
+	return min(timestamp, lowest), timestamp == recent
 }
 
 // planProtection returns the request that keeps retention policies from overtaking the
@@ -48,7 +48,10 @@ func (f *follower) planProtection() (sendRequest func(context.Context)) {
 	sendRequest = func(ctx context.Context) {
 		ctx, cancel := context.WithTimeout(ctx, f.reader.Settings.OperationTimeout)
 		defer cancel()
-		f.reader.Telemetry.ReportFailure(ctx, "protect timestamp", f.getRegistry().ProtectFeed(ctx, id, f.selection.Keys, timestamp, isRecent))
+		policies, err := f.getRegistry().ProtectFeed(ctx, id, f.selection.Keys, timestamp, isRecent)
+		if f.reader.Telemetry.ReportFailure(ctx, "protect timestamp", err); err == nil {
+			f.planRefreshes(policies)
+		}
 	}
 	f.lastProtection.Store(&protectionRequest{f.protectedAt, sendRequest})
 	return sendRequest

@@ -61,7 +61,7 @@ func (f *follower) isDue(s *segment, now time.Time, required uint64) bool {
 	if s.hints != nil {
 		interval = policy.FeedRefreshInterval
 	}
-	return now.Sub(s.readAt) >= interval || s.timestamp < required
+	return now.Sub(s.readAt) >= interval || s.timestamp < max(required, f.getRefreshTimestamp(s.keys))
 }
 
 // scheduleRead plans the read that follows one of s at readAt. The interval before that was lastInterval.

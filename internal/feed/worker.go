@@ -109,7 +109,7 @@ func (w *worker) readHead(ctx context.Context, view *partition.View) error {
 		return err
 	}
 	f.available.RaiseValue(available)
-	s.timestamp = min(max(available, f.getRequiredTimestamp()), f.ceiling.Load())
+	s.timestamp = min(max(available, f.getRequiredTimestamp(), f.getRefreshTimestamp(s.keys)), f.ceiling.Load())
 	s.isBusy = s.isBusy || s.timestamp < available
 	if view, err = partitions.AdvanceClock(ctx, view, s.keys.Start, s.timestamp); err != nil {
 		if errors.Is(err, failure.ErrInvalidArgument) && s.timestamp > max(available, f.required.GetValue()) {
@@ -167,7 +167,7 @@ func (w *worker) selectTimestamp(ctx context.Context, view *partition.View, s *s
 		timestamp, s.observed = max(timestamp, status.Timestamp), append(s.observed, status.ID)
 		resolves = append(resolves, &head.Request{Kind: head.KindResolve, RoutingKey: s.keys.Start, Status: status})
 	}
-	if err == nil && min(timestamp, w.feed.ceiling.Load()) > view.Clock && !view.IsPartial() && !r.Partitions.Directory.Format.IsUpgradePending() {
+	if err == nil && min(timestamp, w.feed.ceiling.Load()) > view.Clock && !view.IsPartial() && r.Partitions.Directory.Format.IsWritable() {
 		// The PUT that the clock needs saves that of the resolution. An owner adds its deferred Resolves itself.
 		err = r.Partitions.SubmitBatch(ctx, view, resolves)
 	}

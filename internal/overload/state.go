@@ -117,15 +117,18 @@ func (s *State) IsShortOfCPU() bool { return s.getPressureOf(s.GetLag()) >= 1 }
 func (s *State) IsOverloaded() bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	return s.isOverloadedLocked()
+}
+
+func (s *State) isOverloadedLocked() bool {
 	return s.store.getPressure() >= sparePressure || s.IsShortOfCPU() || s.refusal.isRaised()
 }
 
 // HasMetOverload is IsOverloaded that also counts the overload of a peer, and one that only the limit on calls holds off. A commit then needs more time.
 func (s *State) HasMetOverload() bool {
 	s.mutex.Lock()
-	isLimited := s.limit.isActive()
-	s.mutex.Unlock()
-	return isLimited || s.peerRefusal.isRaised() || s.IsOverloaded()
+	defer s.mutex.Unlock()
+	return s.limit.isActive() || s.peerRefusal.isRaised() || s.isOverloadedLocked()
 }
 
 func (s *State) needsSamplesLocked() bool {

@@ -2,6 +2,7 @@ package overload
 
 import (
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -12,6 +13,8 @@ import (
 type Throttle struct {
 	mutex   sync.Mutex
 	targets map[ThrottleTarget]throttleState
+	// mayHaveTargets is false only if targets is empty. Calls then need no lock.
+	mayHaveTargets atomic.Bool
 }
 
 // ThrottleTarget is the calls of one priority to one head or replica.
@@ -32,11 +35,15 @@ func (s throttleState) isExpired() bool {
 
 // ShouldSend reports whether a call is sent. If so, RecordReply follows its reply. drawFraction returns a random number in [0, 1).
 func (t *Throttle) ShouldSend(target ThrottleTarget, drawFraction func() float64) bool {
+	if !t.mayHaveTargets.Load() {
+		return true
+	}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	state, found := t.targets[target]
 	if !found || state.isExpired() {
 		delete(t.targets, target)
+		t.mayHaveTargets.Store(len(t.targets) > 0)
 		return true
 	}
 	shouldSend := time.Since(state.sentAt) > signalMemory/2 || drawFraction() < 2*(1-state.refusedShare)
@@ -70,6 +77,9 @@ func (t *Throttle) isRefusingLocked(target ThrottleTarget) bool {
 
 // RecordReply counts a call that was served or refused. Maintenance and commits in doubt are never throttled.
 func (t *Throttle) RecordReply(target ThrottleTarget, isRefused bool) {
+	if !isRefused && !t.mayHaveTargets.Load() {
+		return
+	}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	state, found := t.targets[target]
@@ -86,4 +96,5 @@ func (t *Throttle) RecordReply(target ThrottleTarget, isRefused bool) {
 	}
 	state.refusedShare = addToShare(state.refusedShare, isRefused, objectSampleCount)
 	t.targets[target] = state
+	t.mayHaveTargets.Store(true)
 }

@@ -62,26 +62,10 @@ func (m *Manager) advanceClock(ctx context.Context, view *View, key string, time
 	if err := m.WaitUntilReached(ctx, timestamp); err != nil {
 		return nil, err
 	}
-	if directory.HasObservation(ctx) {
-		return m.assumeClock(ctx, key, timestamp)
-	}
 	// Advancing to the wall time serves the readers that follow, too.
 	request := &head.Request{Kind: head.KindAdvanceClock, RoutingKey: key, MinTimestamp: timestamp, Timestamp: m.Settings.GetWallMicros()}
 	result, err := m.submitRequest(ctx, view, request, isLatencyCritical)
 	return result.View, err
-}
-
-// assumeClock replaces the PUT of advanceClock under a directory.Observation. Its view is not cached.
-func (m *Manager) assumeClock(ctx context.Context, key string, timestamp uint64) (*View, error) {
-	current, err := m.LoadHead(ctx, key, m.RequireFresh())
-	if err != nil {
-		return nil, err
-	}
-	view := *current
-	view.Head = new(*view.Head)
-	view.Contents = &view.Head.Contents
-	view.Clock = max(view.Clock, timestamp)
-	return &view, nil
 }
 
 // isTimestampReached reports whether the wall clock, or the clock of any head, is known to be at or above timestamp.

@@ -32,10 +32,10 @@ func (i isolation) DeliverRequests(ctx context.Context, view *View, requests []*
 		}
 		done := make(chan struct{})
 		i.splits[p] = done
-		m.startLoggedTask("split", view, func(ctx context.Context) error {
+		m.Maintenance.StartLoggedTask("split", view, func(ctx context.Context) error {
 			defer background.NotifyChannel(i.wake)
 			defer close(done)
-			return m.splitOwnedHead(ctx, view, separators)
+			return m.Maintenance.Layout.SplitOwnedHead(ctx, view, separators)
 		})
 		return true
 	})

@@ -3,9 +3,7 @@
 package partition
 
 import (
-	"context"
 	"sync"
-	"sync/atomic"
 
 	"github.com/nuvola-fleet/ledger/internal/base/background"
 	"github.com/nuvola-fleet/ledger/internal/base/instance"
@@ -15,9 +13,10 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/delivery/peer"
 	"github.com/nuvola-fleet/ledger/internal/delivery/turn"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
-	"github.com/nuvola-fleet/ledger/internal/format/tree"
 	"github.com/nuvola-fleet/ledger/internal/partition/cache"
 	"github.com/nuvola-fleet/ledger/internal/partition/directory"
+	"github.com/nuvola-fleet/ledger/internal/partition/maintenance"
+	"github.com/nuvola-fleet/ledger/internal/partition/objects"
 	"github.com/nuvola-fleet/ledger/internal/partition/oracle"
 	"github.com/nuvola-fleet/ledger/internal/partition/queue"
 	"github.com/nuvola-fleet/ledger/internal/storeio"
@@ -35,10 +34,11 @@ type Result = delivery.Result
 // Manager is one instance's access to all partitions.
 type Manager struct {
 	instance.Services
-	Store     *storeio.Client
-	Directory *directory.Directory
-	Objects   *Objects
-	Oracle    *oracle.Oracle
+	Store       *storeio.Client
+	Directory   *directory.Directory
+	Objects     *objects.Store
+	Maintenance *maintenance.Service
+	Oracle      *oracle.Oracle
 	// Peers is nil in store-only mode.
 	Peers *peer.Service
 	// OnFinalStatus sees the final statuses that peers report. It must be set before JoinPeers.
@@ -46,29 +46,16 @@ type Manager struct {
 	// OnHeadLoaded, if set, sees each head with intents that a GET returns, or that
 	// this instance has written as its combiner or owner. It must not block.
 	OnHeadLoaded func(view *View, isCombiner bool)
-	// SweepObjects, if set, runs after a flush or a merge. It reclaims objects that were
-	// written for view's head and never installed, and returns the new SweptRevision.
-	SweepObjects func(ctx context.Context, view *View) (uint64, error)
-	// SweepListedObjects, if set, reclaims those of ids, which were written for the head at start, that are not installed.
-	SweepListedObjects func(ctx context.Context, start string, ids []tree.ObjectID) error
 
 	// starvedHeads has the tree.HeadID of each head whose next revision turns combining on.
 	starvedHeads sync.Map
-	// edits and sweeps have the tasks that are writing and reclaiming the objects of a head, by its start key.
-	edits  runningTasks
-	sweeps sync.Map
-	// deletionStepCount counts the running compaction steps of range deletions.
-	deletionStepCount atomic.Int64
 
 	outboxes *outbox.Service
-	reads    readSample
-	merges   *merges
 	turns    *turn.Table
 	barriers *barrier.Table
 
 	observed     observedClocks
 	deferred     deferredResolves
-	layout       *layoutState
 	locations    background.SharedCalls[string, *View]
 	partialViews sharedPartialViews
 
@@ -81,17 +68,17 @@ type Manager struct {
 func NewManager(client *storeio.Client, dir *directory.Directory) *Manager {
 	headBudget, nodeBudget := divideCacheBudget(client.Settings.CacheSize)
 	m := &Manager{
-		Services: client.Services, Store: client, Directory: dir, Objects: newObjects(client, dir.Names, nodeBudget),
+		Services: client.Services, Store: client, Directory: dir, Objects: objects.NewStore(client, dir.Names, nodeBudget),
 		Oracle: oracle.NewOracle(client, dir.Names),
 	}
 	m.heads = cache.NewHeads(client, dir.Names, headBudget, routeHost{m})
-	m.heads.LendSpace(m.Objects.nodes.BorrowSpace)
+	m.heads.LendSpace(m.Objects.BorrowCacheSpace)
 	cache.FollowMemoryLimit(m.Tasks.GetContext(), m.Settings.CacheSize, m.GetCacheSize, m.setCacheBudget)
 	m.replies = cache.NewReplies(m.heads)
 	m.queues = queue.NewTable(client, routeHost{m})
 	m.barriers = barrier.NewTable(m.queues.WakeQueue)
 	m.turns = turn.NewTable(client.Settings.GetWallMicros, client.GetDelay)
-	m.merges, m.layout = newMerges(), newLayoutState()
+	m.Maintenance = maintenance.NewService(client, dir, m.heads, m.Objects, routeHost{m})
 	m.outboxes = outbox.NewService(client, dir.Names, routeHost{m})
 	return m
 }
@@ -101,9 +88,7 @@ func (m *Manager) JoinPeers() {
 	if m.Settings.Peers != nil {
 		m.Peers = peer.NewService(m.Store, m.Directory.Names, routeHost{m}, m.Objects)
 		m.startFlushingResolves()
-		m.Peers.HandleMethod(peer.MethodReserveMerge, "reserve_merge", m.serveReservation)
-		m.Peers.HandleMethod(peer.MethodFinishMerge, "finish_merge", m.serveMerge)
-		m.Peers.HandleMethod(peer.MethodCreateHead, "create_head", m.serveCreation)
+		m.Maintenance.ServePeers(m.Peers)
 		m.Peers.HandleMethod(peer.MethodPrefetchHead, "prefetch_head", m.servePrefetch)
 		m.Peers.ServeTurns(m.turns)
 		m.Peers.ServeBarriers(m.barriers)
@@ -120,7 +105,7 @@ func (m *Manager) RequireFresh() Freshness { return Freshness{Sequence: m.GetSeq
 
 // GetCacheSize returns the bytes in both caches.
 func (m *Manager) GetCacheSize() int {
-	return m.heads.GetSize() + m.Objects.nodes.GetSize()
+	return m.heads.GetSize() + m.Objects.GetCacheSize()
 }
 
 func divideCacheBudget(budget int) (headBudget, nodeBudget int) { return budget / 3, budget - budget/3 }
@@ -128,7 +113,7 @@ func divideCacheBudget(budget int) (headBudget, nodeBudget int) { return budget 
 func (m *Manager) setCacheBudget(budget int) {
 	headBudget, nodeBudget := divideCacheBudget(budget)
 	m.heads.SetBudget(headBudget)
-	m.Objects.nodes.SetBudget(nodeBudget)
+	m.Objects.SetCacheBudget(nodeBudget)
 }
 
 // GetHeadName returns the object name of the head that starts at start.
@@ -139,6 +124,7 @@ func (m *Manager) GetHeadName(start string) string {
 func (m *Manager) observeClocks(h *head.Contents, latestWriteTime uint64) {
 	m.Store.ObserveConvergentMicros(latestWriteTime)
 	m.Store.ObserveStoredWallMicros(h.MaxWallTime)
+	m.Store.ObserveMaxOffsetVersion(h.GetClockOffsetVersion())
 	m.observed.clock.RaiseValue(h.Clock)
 	m.Oracle.ObserveVersion(h.GetOracleVersion())
 }
@@ -147,7 +133,7 @@ func (h routeHost) NoticeDecodedHead(decoded *head.Head) {
 	h.observeClocks(&decoded.Contents, decoded.GetLatestWriteTime())
 }
 
-func (h routeHost) NoticeFetchedLinks(view *View) { h.learnStarts(view) }
+func (h routeHost) NoticeFetchedLinks(view *View) { h.Directory.LearnStarts(view.Contents) }
 
 func (h routeHost) NoticeFetchedIntents(view *View) {
 	if h.OnHeadLoaded != nil {
@@ -168,20 +154,6 @@ func (h routeHost) NoticeCachedView(view *View) {
 		for _, p := range h.deferred.takeRequests(view.Keys.Start) {
 			h.RerouteResolve(view, p.Request)
 		}
-	}
-}
-
-// learnStarts tells the directory which heads view shows to exist, or to be merged.
-func (m *Manager) learnStarts(view *View) {
-	var starts []string
-	for _, link := range view.Links {
-		if link.InitialState == "" {
-			starts = append(starts, link.Start)
-		}
-	}
-	m.Directory.AddStarts(starts...)
-	if view.HasAbsorbed && view.IsActive() {
-		m.Directory.RemoveStarts(view.Keys)
 	}
 }
 

@@ -12,35 +12,6 @@ import (
 // therefore waits for the maintenance that its instance has claimed, if the instance is not known to be
 // long-lived, or if an earlier claim has lapsed. See journal/short-lived-processes.md.
 
-// runningTasks has a channel for the latest maintenance of each head, which is closed at its end.
-type runningTasks struct {
-	mutex sync.Mutex
-	done  map[string]chan struct{}
-}
-
-func (r *runningTasks) beginTask(start string) (endTask func()) {
-	done := make(chan struct{})
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	if r.done == nil {
-		r.done = map[string]chan struct{}{}
-	}
-	r.done[start] = done
-	return func() {
-		r.mutex.Lock()
-		defer r.mutex.Unlock()
-		if close(done); r.done[start] == done {
-			delete(r.done, start)
-		}
-	}
-}
-
-func (r *runningTasks) findTask(start string) <-chan struct{} {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	return r.done[start]
-}
-
 // Obligations lists the heads that one call has written, and whose maintenance it cannot leave to the background.
 type Obligations struct {
 	mutex sync.Mutex
@@ -65,7 +36,7 @@ func (o *Obligations) GetViews() []*View {
 // recordObligation is called with the revision that shows the outcome of the request.
 func (s *Submission) recordObligation(ctx context.Context, view *View) {
 	m := s.manager
-	hasTakenOver := view.Load.ClaimCount > 1 && view.Load.ClaimRevision > s.pending.MinRevision && m.edits.findTask(view.Keys.Start) != nil
+	hasTakenOver := view.Load.ClaimCount > 1 && view.Load.ClaimRevision > s.pending.MinRevision && m.Maintenance.IsRunning(view.Keys.Start)
 	if view.IsPartial() || !hasTakenOver && m.Store.IsLongLived() {
 		return
 	}
@@ -76,17 +47,6 @@ func (s *Submission) recordObligation(ctx context.Context, view *View) {
 	}
 }
 
-// WaitForMaintenance waits until this instance has finished its current work on the head at start.
-func (m *Manager) WaitForMaintenance(ctx context.Context, start string) error {
-	if done := m.edits.findTask(start); done != nil {
-		select {
-		case <-done:
-		case <-ctx.Done():
-		}
-	}
-	return ctx.Err()
-}
-
 // finishBlockingFlush reports whether the request is worth sending again, because this instance has flushed the
 // head that refused it. A short-lived process cannot wait for another's claim to lapse, so it ignores that claim.
 func (s *Submission) finishBlockingFlush(ctx context.Context, result Result) bool {
@@ -94,12 +54,12 @@ func (s *Submission) finishBlockingFlush(ctx context.Context, result Result) boo
 	if result.Code != head.CodeOverloaded || s.hasFlushed || view.IsPartial() || !view.Head.IsOverloaded(s.request, m.Settings) {
 		return false
 	}
-	if m.edits.findTask(view.Keys.Start) == nil {
+	if !m.Maintenance.IsRunning(view.Keys.Start) {
 		if s.wasLongLived || m.IsIndirect(view) && m.Store.IsLongLived() { // Hundreds of new instances may wait for one combiner.
 			return false
 		}
-		m.startMaintenance(view)
+		m.Maintenance.StartMaintenance(view)
 	}
 	s.hasFlushed = true
-	return m.WaitForMaintenance(ctx, view.Keys.Start) == nil
+	return m.Maintenance.WaitForMaintenance(ctx, view.Keys.Start) == nil
 }

@@ -187,7 +187,7 @@ func (h routeHost) ConfirmStoredView(ctx context.Context, start string, freshnes
 
 func (h routeHost) NoticeReply(view *View, statuses []head.Status) {
 	h.observeClocks(view.Contents, view.Load.UpdatedAt)
-	h.learnStarts(view)
+	h.Directory.LearnStarts(view.Contents)
 	h.heads.EvictEarlierView(view)
 	h.replies.RecordReply(view)
 	if view.Phase == head.PhaseForwarding && view.IsPartial() {

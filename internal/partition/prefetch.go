@@ -15,7 +15,7 @@ func (m *Manager) PrefetchHead(ctx context.Context, start string) error {
 	if m.Peers == nil {
 		return m.prefetchStoredHead(ctx, start)
 	}
-	if owner, hasOwner := m.Peers.Mesh.FindOwner(peer.HashHead(start)); !hasOwner || owner.IsLegacy() {
+	if _, hasOwner := m.Peers.Mesh.FindOwner(peer.HashHead(start)); !hasOwner {
 		return nil
 	}
 	// The partial view shows a revision that precedes the caller's reads, which may then need no second pass.

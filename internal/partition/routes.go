@@ -81,7 +81,7 @@ func (h routeHost) NoticeQueuedRequest(p *delivery.Pending, view *View) {
 }
 
 func (h routeHost) WaitForFirstRound(ctx context.Context, start string) {
-	h.gatherReroutedRequests(ctx, start)
+	h.Maintenance.WaitForReroutedRequests(ctx, start)
 }
 
 func (h routeHost) GetCombineRate(next *head.Head) float64 { return h.outboxes.GetCombineRate(next) }
@@ -90,12 +90,12 @@ func (h routeHost) PrepareRevision(next *head.Head) {
 	h.relieveStarvation(next)
 	next.MaxWallTime = max(next.MaxWallTime, h.GetMaxWallMicros())
 	next.Load.ClaimTimeout = policy.Timeout(head.MinClaimTimeout).GetDuration(h.Store.GetUsualRoundTrip())
-	if h.edits.findTask(next.Keys.Start) != nil {
+	if h.Maintenance.IsRunning(next.Keys.Start) {
 		next.RenewClaim(h.Store.GetConvergentMicros())
 	} else if h.outboxes.HasInheritedClaim(next) {
 		next.Load.ClaimedAt = 0
 	}
-	h.applyLayout(next)
+	h.Maintenance.Layout.UpdateRevision(next)
 	if h.IsActingOwner(next.Keys.Start) {
 		next.Load.RecordOwnerPut(h.outboxes.SelectInboxCount(next))
 		next.UpdateShape(h.Settings)
@@ -106,15 +106,6 @@ func (h routeHost) PrepareRevision(next *head.Head) {
 
 func (h routeHost) WatchPut(base *View) func() { return h.barriers.WatchPut(base) }
 
-func (h routeHost) RecordRevision(object objectstore.Object, earlier *View, sent Freshness, sentAt time.Time) (*View, error) {
-	view, err := h.heads.DecodeView(earlier.Keys.Start, object, earlier)
-	if err == nil {
-		view.Sequence, view.RequestedAt = sent.Sequence, sentAt
-		h.heads.StoreView(view)
-	}
-	return view, err
-}
-
 func (h routeHost) NoticeOwnRevision(view *View) {
 	if !h.IsActingOwner(view.Keys.Start) {
 		h.checkForStarvation(view)
@@ -124,4 +115,16 @@ func (h routeHost) NoticeOwnRevision(view *View) {
 	}
 }
 
-func (h routeHost) StartMaintenance(view *View) { h.startMaintenance(view) }
+func (h routeHost) StartMaintenance(view *View) { h.Maintenance.StartMaintenance(view) }
+
+func (h routeHost) RecordRevision(object objectstore.Object, earlier *View, sent Freshness, sentAt time.Time) (*View, error) {
+	return h.heads.RecordRevision(object, earlier, sent, sentAt)
+}
+
+func (h routeHost) WaitForLayoutChange(ctx context.Context, headHash uint64) {
+	h.Maintenance.Layout.WaitForLayoutChange(ctx, headHash)
+}
+
+func (h routeHost) LoadSuccessor(ctx context.Context, view *View) (*View, error) {
+	return h.findSuccessor(ctx, view, demand{Freshness: h.RequireFresh()})
+}

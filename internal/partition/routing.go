@@ -34,7 +34,7 @@ func (m *Manager) loadPosition(ctx context.Context, position directory.Position,
 	}
 	view, err := m.routePosition(ctx, start, position, needed)
 	if err == nil && view.IsCongested {
-		m.sampleCongestedRead(view, position.Key)
+		m.Maintenance.Layout.SampleCongestedRead(view, position.Key)
 	}
 	return view, err
 }
@@ -82,8 +82,15 @@ func (m *Manager) findSuccessor(ctx context.Context, view *View, needed demand) 
 		frozen.Sequence, frozen.RequestedAt = lower.Sequence, lower.RequestedAt
 		return &frozen, nil
 	}
+	absorber := view.Absorber
+	if absorber == "" {
+		var err error
+		if absorber, err = m.Directory.FindStart(ctx, position); err != nil {
+			return nil, err
+		}
+	}
 	for _, needed := range []demand{needed, m.demandFresh(needed)} {
-		if lower, err := m.routePosition(ctx, view.Absorber, position, needed); err != nil || lower.Keys.End != view.Keys.Start {
+		if lower, err := m.routePosition(ctx, absorber, position, needed); err != nil || lower.Keys.End != view.Keys.Start {
 			return lower, err
 		}
 	}
@@ -111,7 +118,7 @@ func (m *Manager) findNextLink(ctx context.Context, view *View, position directo
 // followLink loads a head that must exist, unless a split has left it to be created. Its
 // initial state is then in link, or in source, which led to link, or in an ancestor of source.
 func (m *Manager) followLink(ctx context.Context, link head.Link, source *View, needed demand) (*View, error) {
-	m.delegateCreation(ctx, source, link)
+	m.Maintenance.DelegateCreation(ctx, source, link)
 	view, err := m.loadView(ctx, link.Start, needed)
 	if errors.Is(err, objectstore.ErrNotFound) && source != nil {
 		if err := m.createMissingHead(ctx, link, source); err != nil {
@@ -148,15 +155,7 @@ func (m *Manager) createMissingHead(ctx context.Context, link head.Link, source 
 	if link.InitialState == "" {
 		return nil
 	}
-	return m.createLinkedHead(ctx, link)
-}
-
-// createLinkedHead creates the head of a split from the state that its parent holds.
-func (m *Manager) createLinkedHead(ctx context.Context, link head.Link) error {
-	if link.InitialState == head.OmittedState {
-		return failure.ErrNotInPartialView
-	}
-	return m.Store.CreateObject(ctx, m.GetHeadName(link.Start), []byte(link.InitialState))
+	return m.Maintenance.CreateLinkedHead(ctx, link)
 }
 
 // LoadHeadByStart returns a fresh view of the head that starts at start, in any phase.

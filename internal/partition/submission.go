@@ -100,7 +100,7 @@ func (s *Submission) preparePending(view *View) *delivery.Pending {
 	s.pending.MinRevision, s.pending.Extent, s.pending.IsDeferrable, s.pending.Span = view.Revision, s.extent, s.isDeferrable, s.span
 	s.pending.Step = s.callerStep.BeginStep(cmp.Or(stepKinds[s.request.Kind], telemetry.StepHeadRequest), view.Keys.Start)
 	s.pending.Deadline, s.pending.Priority = s.deadline, s.priority
-	s.manager.layout.calls.AddWrite(s.request, view.Keys.Start, s.manager.Store.GetConvergentMicros())
+	s.manager.Maintenance.Layout.RecordWrite(s.request, view.Keys.Start)
 	return s.pending
 }
 
@@ -133,7 +133,7 @@ func (s *Submission) WaitForOutcome(ctx context.Context) (Result, error) {
 		// The head was split or frozen, possibly after it applied the request.
 		s.mayApply = s.mayApply || p.WasSent
 		if last.Phase == head.PhaseFrozen {
-			if err := s.manager.finishMerge(ctx, last, s.request.Kind == head.KindFreeze && p.WasSent); err != nil {
+			if err := s.manager.Maintenance.FinishMerge(ctx, last, s.request.Kind == head.KindFreeze && p.WasSent); err != nil {
 				return Result{}, err
 			}
 		}

@@ -41,7 +41,7 @@ func (m *Manager) ReleaseTurn(view *View, request *turn.Request) {
 	if !view.IsPartial() {
 		m.turns.ReleaseTurn(request.Transaction)
 	} else {
-		m.Peers.ReleaseTurn(view.Keys.Start, request.GetFirstKey(), request.Transaction)
+		m.Peers.ReleaseTurn(view.Keys.Start, request.Transaction)
 	}
 }
 

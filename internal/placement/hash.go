@@ -2,7 +2,7 @@ package placement
 
 import "math/bits"
 
-// The second release computes the same ranks, so these functions must not change.
+// All versions in a fleet must compute the same ranks, so these functions must not change.
 
 // mixMultiplier is 2^64 divided by the golden ratio.
 const mixMultiplier = 0x9e3779b97f4a7c15

@@ -1,7 +1,6 @@
 package placement
 
-// MemberID is the non-zero ID of one open instance. Its upper 48 bits are random. The lower 16 state its role, for which
-// the roster has no field that the second release would preserve. That release draws all 64 bits at random.
+// MemberID is the non-zero ID of one open instance. Its upper 48 bits are random. The lower 16 state its role.
 type MemberID uint64
 
 const (
@@ -21,12 +20,8 @@ func MakeMemberID(randomBits uint64, isWorker bool) MemberID {
 // IsWorker reports whether units can be assigned to the member.
 func (id MemberID) IsWorker() bool { return id&roleMask == roleWorker }
 
-// IsLegacy reports whether the member runs the second release, which selects owners by rendezvous hashing alone.
-// It is wrongly false for one in 32,768 such members, so a sender must tolerate the refusal of a newer message.
-func (id MemberID) IsLegacy() bool { return !id.IsWorker() && !id.IsClient() }
-
 // IsClient reports whether the member takes no work.
-func (id MemberID) IsClient() bool { return id&roleMask == roleClient }
+func (id MemberID) IsClient() bool { return !id.IsWorker() }
 
 // Health is one instance's opinion of a member.
 type Health uint32

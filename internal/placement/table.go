@@ -21,39 +21,32 @@ type Table struct {
 	// GetEncoding returns the result of EncodeAssignment, which its callers share.
 	GetEncoding func() []byte
 
-	ids, workers []MemberID
-	hasLegacy    bool
+	workers   []MemberID
+	hasLegacy bool
 }
 
 // NewTable returns the Table of the roster that has ids.
 func NewTable(ids []MemberID, assignment *Assignment) *Table {
 	return &Table{
-		Assignment: assignment, ids: ids, hasLegacy: slices.ContainsFunc(ids, MemberID.IsLegacy),
+		Assignment: assignment, hasLegacy: slices.ContainsFunc(ids, func(id MemberID) bool { return id.IsClient() && id&roleMask != roleClient }),
 		GetEncoding: sync.OnceValue(func() []byte { return EncodeAssignment(assignment) }),
 		workers:     slices.DeleteFunc(slices.Clone(ids), func(id MemberID) bool { return !id.IsWorker() || assignment.IsDrained(id) }),
 	}
 }
 
-// HasLegacyMembers reports whether any member runs the second release.
+// HasLegacyMembers reports whether any member runs version 0.2.
 func (t *Table) HasLegacyMembers() bool { return t.hasLegacy }
 
 // GetWorkerCount returns the count of members to which units can be assigned.
 func (t *Table) GetWorkerCount() int { return len(t.workers) }
 
 // FindOwner returns the member that serves unit, or 0 if there is none. That is the first healthy one of:
-//  1. the result of the hash, if it is a legacy member, which would serve the unit whatever the assignment says;
-//  2. the assigned member;
-//  3. for an assigned head, the three spares that rank highest;
-//  4. all members, by rank.
+//  1. the assigned member;
+//  2. for an assigned head, the three spares that rank highest;
+//  3. all members, by rank.
 //
 // Instances with the same opinions therefore agree, without a message or a store request.
 func (t *Table) FindOwner(unit uint64, getHealth HealthFunc) MemberID {
-	var hashed MemberID
-	if t.hasLegacy {
-		if hashed = t.findLegacyOwner(unit, getHealth); hashed.IsLegacy() {
-			return hashed
-		}
-	}
 	assigned, isAssigned := t.FindUnit(unit)
 	if isAssigned && getHealth(assigned.Member) == Healthy {
 		return assigned.Member
@@ -62,9 +55,6 @@ func (t *Table) FindOwner(unit uint64, getHealth HealthFunc) MemberID {
 		if spare := findAmongBest(t.Spares, unit, Healthy, getHealth); spare != 0 {
 			return spare
 		}
-	}
-	if t.hasLegacy {
-		return hashed
 	}
 	return t.findWorker(unit, assigned.Member, getHealth)
 }
@@ -86,20 +76,6 @@ func (t *Table) findWorker(unit uint64, incumbent MemberID, getHealth HealthFunc
 		return incumbent
 	}
 	return findAmongAll(t.workers, unit, Degraded, getHealth)
-}
-
-// findLegacyOwner is the rule of the second release. Clients and drained members tell that release that they are degraded.
-func (t *Table) findLegacyOwner(unit uint64, getHealth HealthFunc) MemberID {
-	getAnnouncedHealth := func(id MemberID) Health {
-		if id.IsClient() || t.IsDrained(id) {
-			return max(getHealth(id), Degraded)
-		}
-		return getHealth(id)
-	}
-	if id := findAmongBest(t.ids, unit, Healthy, getAnnouncedHealth); id != 0 {
-		return id
-	}
-	return findAmongAll(t.ids, unit, Degraded, getAnnouncedHealth)
 }
 
 // findAmongBest returns the first of the three best members whose health is worstHealth or better, or 0.

@@ -57,20 +57,6 @@ func TestOwnerIsAssignedMemberThenSpareThenHash(t *testing.T) {
 	}
 }
 
-// A legacy member serves whatever the hash gives it, so an assignment of such a unit would make a second owner.
-func TestLegacyMemberKeepsItsUnits(t *testing.T) {
-	ids := append(generateIDs(4), 0x1234567890abcdef)
-	for unit := range uint64(100) {
-		expected := RankMembers(ids, unit)[0]
-		if !expected.IsLegacy() {
-			expected = ids[0]
-		}
-		if owner := NewTable(ids, &Assignment{Units: []Unit{{unit, unit, ids[0]}}}).FindOwner(unit, func(MemberID) Health { return Healthy }); owner != expected {
-			t.Errorf("unit %d: owner=%d, expected %d", unit, owner, expected)
-		}
-	}
-}
-
 func TestStoredAssignmentDecodes(t *testing.T) {
 	expected := &Assignment{Version: 9, Coordinator: 7, Units: []Unit{{3, 3, 7}, {5, 3, 8}}, Spares: []MemberID{6}, Drained: []MemberID{4}}
 	for _, body := range [][]byte{codec.SealEnvelope('A', []byte("\x09\x07"+"\x02\x03\x00\x07\x05\x03\x08"+"\x01\x06"+"\x01\x04")), EncodeAssignment(expected)} {

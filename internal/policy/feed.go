@@ -11,6 +11,10 @@ const (
 	FeedRefreshInterval = 30 * time.Second
 	// FeedProtectionInterval is the time between two checks of a feed's protected timestamp, and the least age of that timestamp.
 	FeedProtectionInterval = 2 * FeedRefreshInterval
+	// MaxProtectedIdleTime bounds the protection of an idle head's position. One that is older has a policy that keeps it for ProtectionDuration anyway.
+	MaxProtectedIdleTime = 4 * FeedProtectionInterval
+	// A cursor is at most 1/CursorAgeDivisor of the retained history old, or MinCursorAge. That takes a PUT in an idle head.
+	CursorAgeDivisor, MinCursorAge = 8, 5 * time.Second
 
 	// feedPutInterval is the mean time between the PUTs that one feed spends on checkpoints that nobody has asked for.
 	feedPutInterval = 500 * time.Millisecond

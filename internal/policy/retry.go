@@ -19,8 +19,8 @@ const (
 	MaxRaceViewAge = Interval(160 * time.Millisecond)
 	// raceDuration is for how long the average call races. About eight then do so at a time, which commits fastest.
 	raceDuration = Interval(240 * time.Millisecond)
-	// MaxRivalCount is the count of older racing calls from which a call would probably lose its whole round.
-	MaxRivalCount = 16
+	// MaxOlderAttemptCount is the count of older racing calls from which a call would probably lose its whole round.
+	MaxOlderAttemptCount = 16
 	// MaxQueueTime bounds the wait that a version can report. A longer one comes from a random ID or a wrong clock.
 	MaxQueueTime = time.Minute
 )
@@ -46,5 +46,5 @@ func GetTicketWait(age, winnerAge, idleTime, spareTime, roundTrip time.Duration)
 // contendedTime is the time since the call's first round.
 func GetRoundBackoff(contendedTime, remaining, roundTrip time.Duration) time.Duration {
 	race := raceDuration.GetDuration(roundTrip)
-	return min(max(contendedTime, race), MaxRivalCount*race, remaining/3)
+	return min(max(contendedTime, race), MaxOlderAttemptCount*race, remaining/3)
 }

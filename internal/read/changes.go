@@ -9,6 +9,7 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/base/background"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
+	"github.com/nuvola-fleet/ledger/internal/format/streams"
 	"github.com/nuvola-fleet/ledger/internal/format/tree"
 	"github.com/nuvola-fleet/ledger/internal/partition"
 )
@@ -34,7 +35,9 @@ func (r Reader) VisitChanges(ctx context.Context, view *partition.View, scan Cha
 		return "", err
 	}
 	head.SortEntries(committed)
-	w := &versionWalk{rangeWalk: rangeWalk{session: s, visit: func(entry tree.Entry) bool { return entry.Timestamp <= scan.After || visit(entry) }}}
+	w := &versionWalk{rangeWalk: rangeWalk{session: s, visit: func(entry tree.Entry) bool {
+		return entry.Timestamp <= scan.After || streams.IsMarkerKey(entry.Key) || visit(entry)
+	}}}
 	w.deletions = s.getDeletions(p)
 	for keys, isDeleted := range keyrange.NewSet(listDeletedRanges(w.deletions, scan.After)...).DivideRange(scan.Keys) {
 		options := tree.ScanOptions{Window: tree.Window{MinTimestamp: scan.After + 1, EndTimestamp: scan.Until + 1}, ExpectedCount: scan.ExpectedCount, ReadAheadSize: scan.ReadAheadSize}

@@ -75,7 +75,7 @@ func (r Reader) tryOpenListingSession(ctx context.Context, scan Scan, options Op
 		}
 	}
 	s.startAdvancingIdleClocks(ctx)
-	r.Partitions.RecordRangeRead(scan.Keys) // The cut covers more than the first page.
+	r.Partitions.Maintenance.Layout.RecordRangeRead(scan.Keys) // The cut covers more than the first page.
 	err = r.newCutSearch(ctx, s, options).readAtCut(ctx, func(atCut *Session) error {
 		s = atCut
 		segments, _ := s.cut.findSegments([]keyrange.Range{scan.Keys})

@@ -50,11 +50,6 @@ func (r Reader) SelectPresent(ctx context.Context, keys keyrange.Set, minTimesta
 	if err := r.confirmLastCommit(ctx, keys, first, timestamp); !errors.Is(err, errChanged) {
 		return timestamp, err
 	}
-	// Only wall clocks order the commits of a release that ignores the oracle. They must have passed the
-	// clocks that confirmLastCommit has advanced before the round, and its timestamp before any head reaches that.
-	if err := r.Store.WaitForStoreTime(ctx, r.Settings.GetWallMicros()); err != nil {
-		return 0, err
-	}
 	for roundIndex, ownRoundCount := 0, 0; ownRoundCount < maxOracleRoundCount; roundIndex++ {
 		options := roundOptions{lifetime: lifetime << ownRoundCount, isRetry: roundIndex > 0}
 		options.isShared = roundIndex < maxSharedRoundCount && time.Since(startedAt)+sharedRoundPassCount*passDuration < sharedRoundTimeout
@@ -63,9 +58,6 @@ func (r Reader) SelectPresent(ctx context.Context, keys keyrange.Set, minTimesta
 		}
 		selected, err := r.runOracleRound(ctx, keys, timestamp, options)
 		if err == nil {
-			if err := r.Store.WaitForStoreTime(ctx, selected); err != nil {
-				return 0, err
-			}
 			r.Partitions.AcceptTimestamp(selected)
 			return selected, r.Partitions.VisitCachedHeads(ctx, keys, func(ctx context.Context, view *partition.View, part keyrange.Set) (*partition.View, error) {
 				return r.Partitions.AdvanceClock(ctx, view, part[0].Start, selected)

@@ -6,13 +6,11 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"strings"
 
 	"github.com/nuvola-fleet/ledger/internal/base/failure"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
 	"github.com/nuvola-fleet/ledger/internal/format/tree"
-	"github.com/nuvola-fleet/ledger/internal/partition"
 )
 
 // gapFlags mark the entry with which a history starts if earlier versions may have been removed. No stored entry has both.
@@ -123,79 +121,4 @@ func (s *Session) findHistoryGap(ctx context.Context, p *pin, key string) ([]tre
 		return false
 	})
 	return []tree.Entry{gap}, err
-}
-
-// checkFeedPosition returns ErrHistoryUnavailable if start is just after an append, and a later
-// append of its prefix in keys has expired, or the append itself has been erased with its range. A removal
-// does not count if an import has written that event of a log again since. Any put can rewrite a raw key, so that proves no import.
-func (s *Session) checkFeedPosition(ctx context.Context, p *pin, start string, keys keyrange.Range, committed []tree.Entry) error {
-	lastKey, isContinuation := strings.CutSuffix(start, "\x00")
-	prefix, timestamp, isAppend := head.ParseAppendKey(lastKey)
-	if !isContinuation || !isAppend || s.reader.AcceptsErasures || !strings.HasPrefix(keys.Start, prefix+"@") {
-		return nil
-	}
-	removalErr := s.checkRemovalsAfter(ctx, p, lastKey, keys, committed, 0)
-	if removalErr == nil && p.view.HistoryFloors.MayHideRemoval(lastKey, timestamp) {
-		return s.requireStoredAppend(ctx, lastKey, timestamp)
-	}
-	if !errors.Is(removalErr, failure.ErrHistoryUnavailable) || !strings.HasPrefix(lastKey, keyrange.TableNamespace) {
-		return removalErr
-	}
-	var value tree.Entry
-	err := s.reader.ScanHistory(ctx, HistoryScan{Key: lastKey, Reverse: true}, Options{AsOf: s.snapshot}, func(version tree.Entry) bool {
-		value = version
-		return !HasValue(&version)
-	})
-	if err != nil || !HasValue(&value) || value.Timestamp <= timestamp {
-		return cmp.Or(err, removalErr)
-	}
-	return s.checkRemovalsAfter(ctx, p, lastKey, keys, committed, value.Timestamp)
-}
-
-// requireStoredAppend returns ErrHistoryUnavailable unless key, an append at timestamp, has a version. Appends
-// expire oldest first, and an erasure takes their whole prefix, so no later one has been removed in that case.
-func (s *Session) requireStoredAppend(ctx context.Context, key string, timestamp uint64) error {
-	missingErr := fmt.Errorf("%w: the append at timestamp %d has been removed, and later ones may have been", failure.ErrHistoryUnavailable, timestamp)
-	err := s.reader.ScanHistory(WithoutValues(ctx), HistoryScan{Key: key, Reverse: true, Limit: 1}, Options{AsOf: s.snapshot}, func(version tree.Entry) bool {
-		if version.Flags&gapFlags != gapFlags {
-			missingErr = nil
-		}
-		return false
-	})
-	return cmp.Or(err, missingErr)
-}
-
-// checkRemovalsAfter is checkFeedPosition for the removals after writeTimestamp. lastKey is the append before the start.
-func (s *Session) checkRemovalsAfter(ctx context.Context, p *pin, lastKey string, keys keyrange.Range, committed []tree.Entry, writeTimestamp uint64) error {
-	prefix, timestamp, _ := head.ParseAppendKey(lastKey)
-	if max(timestamp, writeTimestamp) < p.view.HistoryFloors.GetRemovalTimestamp(lastKey, head.RemovalErased) {
-		return fmt.Errorf("%w: the appends around timestamp %d have been erased", failure.ErrHistoryUnavailable, timestamp)
-	}
-	isMissed := func(version tree.Entry) bool {
-		return version.Flags&head.FlagExpired != 0 && version.Timestamp > writeTimestamp && (s.snapshot == nil || s.snapshot.includesVersion(&version))
-	}
-	hasMissed := slices.ContainsFunc(committed, func(version tree.Entry) bool { return isMissed(version) && strings.HasPrefix(version.Key, prefix+"@") })
-	if !hasMissed && timestamp <= p.view.MaxExpiredTimestamp {
-		if timestamp < p.view.HistoryFloors.GetRemovalTimestamp(lastKey, head.RemovalNone) {
-			keys.End = p.view.Keys.End // Trimming keeps only the last expiry of prefix, which may be beyond keys.
-		}
-		keys = keys.IntersectRange(keyrange.Range{End: head.GetAppendKey(prefix, p.view.MaxExpiredTimestamp+1, tree.TransactionID{}, 0)})
-		versions := newVersionMerger(ctx, s.reader.Partitions.Objects, partition.Segment{Keys: keys, View: p.view}, head.GetHistoryRange(keys), tree.ScanOptions{})
-		defer versions.closeScanners()
-		for _, source := range versions.streams {
-			for ; !hasMissed; source.isLoaded = false {
-				if err := source.loadNext(false); err != nil {
-					return err
-				}
-				if source.current == nil {
-					break
-				}
-				hasMissed = isMissed(*source.current)
-			}
-		}
-	}
-	if hasMissed {
-		return fmt.Errorf("%w: appends after timestamp %d have expired", failure.ErrHistoryUnavailable, timestamp)
-	}
-	return nil
 }

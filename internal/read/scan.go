@@ -25,6 +25,10 @@ type Scan struct {
 	OmitsValues bool
 	// RequiredInfix is head.FloorFilter.Infix. If it is set, a scan at a timestamp may lack keys of other collections.
 	RequiredInfix string
+	// AcknowledgesGaps sets the EndTimestamp of each event of a log to the latest commit of the gaps above it, or 0.
+	// A scan that continues after that event passes those gaps if it has that AcknowledgedGapTimestamp.
+	AcknowledgesGaps         bool
+	AcknowledgedGapTimestamp uint64
 	// firstPageStart is Keys.Start before a cursor or SelectPart has advanced it. Only that can be a consumer's position.
 	firstPageStart string
 }
@@ -32,11 +36,20 @@ type Scan struct {
 // SelectPart returns the scan of up to limit entries in keys, which are a part of scan.Keys.
 // Unlike a new Scan, it does not take keys.Start for a consumer's position.
 func (scan Scan) SelectPart(keys keyrange.Range, limit int) Scan {
-	return Scan{Keys: keys, Reverse: scan.Reverse, Limit: limit, firstPageStart: cmp.Or(scan.firstPageStart, scan.Keys.Start)}
+	return Scan{
+		Keys: keys, Reverse: scan.Reverse, Limit: limit, firstPageStart: cmp.Or(scan.firstPageStart, scan.Keys.Start),
+		AcknowledgesGaps: scan.AcknowledgesGaps, AcknowledgedGapTimestamp: scan.AcknowledgedGapTimestamp,
+	}
 }
 
 func (scan Scan) getExtent() head.Extent {
-	return head.Extent{Keys: scan.Keys, Count: scan.Limit, Reverse: scan.Reverse}
+	extent := head.Extent{Keys: scan.Keys, Count: scan.Limit, Reverse: scan.Reverse}
+	if position := scan.getPosition(); position != "" && scan.Keys.Start == keyrange.ForKey(position).End { // checkPosition reads it.
+		if extent.Keys.Start = position; scan.Limit > 0 && scan.Limit < policy.MaxPartialViewCount {
+			extent.Count++
+		}
+	}
+	return extent
 }
 
 // GetRange returns the entries of scan, with their values.
@@ -68,7 +81,7 @@ func (s *Session) visitRange(ctx context.Context, scan Scan, visit func(tree.Ent
 			return err
 		}
 	}
-	s.reader.Partitions.RecordRangeRead(scan.getPassedKeys(walk.rest))
+	s.reader.Partitions.Maintenance.Layout.RecordRangeRead(scan.getPassedKeys(walk.rest))
 	return nil
 }
 
@@ -152,7 +165,8 @@ func (w *rangeWalk) visitHead(ctx context.Context, p *pin) error {
 	if err != nil {
 		return err
 	}
-	if err := s.checkFeedPosition(ctx, p, w.rest.firstPageStart, keys, committed); err != nil {
+	gaps := gapAcknowledger{streamReader: streamReader{s, p, committed}}
+	if err := gaps.checkPosition(ctx, w.rest); err != nil {
 		return err
 	}
 	entries.addEntries(committed)
@@ -162,7 +176,10 @@ func (w *rangeWalk) visitHead(ctx context.Context, p *pin) error {
 	var skipped keyrange.Range
 	for skippedCount := 0; !w.isDone && skippedCount < policy.MaxSkippedRecordCount; {
 		entry, found, nextErr := entries.getNextEntry()
-		if err = nextErr; err != nil {
+		if err = nextErr; err == nil && found && w.rest.AcknowledgesGaps {
+			err = gaps.setGapTimestamp(ctx, &entry)
+		}
+		if err != nil {
 			break
 		}
 		if !found {
@@ -210,7 +227,7 @@ func (w *rangeWalk) noticeEmptyHead(view *partition.View) {
 		lower, upper = upper, lower
 	}
 	if w.lastEmpty = view; lower != nil && upper != nil && lower.Keys.End == upper.Keys.Start && upper.HasEntries() {
-		w.session.reader.Partitions.ProposeMerge(upper)
+		w.session.reader.Partitions.Maintenance.ProposeMerge(upper)
 		w.lastEmpty = nil
 	}
 }

@@ -9,17 +9,26 @@ import (
 
 // state is the content of the object.
 type state struct {
+	// formatVersion is that of the envelope, or 0 if the object is absent. No instance of an earlier format can change it.
+	formatVersion int
 	// nonce keeps a body from repeating.
 	nonce       uint64
-	policies    []storedPolicy
+	policies    []Policy
 	trims       []Trim
 	protections []protection
+}
+
+// EncodeEmptyRegistry returns an object of the current format that is equivalent to an absent one.
+func EncodeEmptyRegistry() []byte { return (&state{formatVersion: codec.FormatVersion}).sealState() }
+
+func (s *state) sealState() []byte {
+	return codec.Envelope{Kind: codec.KindRegistry, Version: s.formatVersion}.SealPayload(s.encodeState())
 }
 
 func (s *state) encodeState() []byte {
 	var e codec.Encoder
 	e.PutUint(s.nonce)
-	codec.PutList(&e, s.policies, func(e *codec.Encoder, p storedPolicy) {
+	codec.PutList(&e, s.policies, func(e *codec.Encoder, p Policy) {
 		putScope(e, p.Scope)
 		e.PutInt(int64(p.ValueAge))
 		e.PutInt(int64(p.VersionAge))
@@ -45,9 +54,9 @@ func decodeState(body []byte) (*state, error) {
 	if err != nil {
 		return nil, err
 	}
-	s := &state{nonce: d.GetUint()}
-	s.policies = codec.GetList(d, func(d *codec.Decoder) storedPolicy {
-		return storedPolicy{getScope(d), Ages{time.Duration(d.GetInt()), time.Duration(d.GetInt()), time.Duration(d.GetInt())}}
+	s := &state{formatVersion: d.GetVersion(), nonce: d.GetUint()}
+	s.policies = codec.GetList(d, func(d *codec.Decoder) Policy {
+		return Policy{getScope(d), Ages{time.Duration(d.GetInt()), time.Duration(d.GetInt()), time.Duration(d.GetInt())}}
 	})
 	s.trims = codec.GetList(d, func(d *codec.Decoder) Trim { return Trim{getScope(d), d.GetUint(), d.GetUint()} })
 	s.protections = codec.GetList(d, func(d *codec.Decoder) protection {

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
+	"github.com/nuvola-fleet/ledger/internal/policy"
 )
 
 // Scope is the keys in Keys that match Pattern.
@@ -50,7 +51,13 @@ func (a Ages) String() string {
 	}
 }
 
-type storedPolicy struct {
+// GetMinCursorTimestamp returns the lowest timestamp that a cursor should have at now. It rises in steps that all readers share.
+func (a Ages) GetMinCursorTimestamp(now time.Time) uint64 {
+	return uint64(max(now.Truncate(max(a.EndAge/policy.CursorAgeDivisor, policy.MinCursorAge)).UnixMicro(), 0))
+}
+
+// Policy is a stored retention policy.
+type Policy struct {
 	Scope
 	Ages
 }
@@ -70,9 +77,9 @@ func (r Registry) ExtendPolicy(ctx context.Context, scope Scope, ages Ages) (pre
 	err = r.updateState(ctx, func(s *state) error {
 		s.inheritProtections(scope.Keys)
 		previous = s.getAges(scope)
-		index := slices.IndexFunc(s.policies, func(stored storedPolicy) bool { return stored.Scope == scope })
+		index := slices.IndexFunc(s.policies, func(stored Policy) bool { return stored.Scope == scope })
 		if index < 0 {
-			index, s.policies = len(s.policies), append(s.policies, storedPolicy{Scope: scope})
+			index, s.policies = len(s.policies), append(s.policies, Policy{Scope: scope})
 		}
 		s.policies[index].Ages = s.policies[index].ExtendAges(ages)
 		return nil
@@ -84,7 +91,7 @@ func (r Registry) ExtendPolicy(ctx context.Context, scope Scope, ages Ages) (pre
 func (r Registry) ReplacePolicy(ctx context.Context, scope Scope, ages Ages) error {
 	return r.updateState(ctx, func(s *state) error {
 		s.inheritProtections(scope.Keys)
-		kept := []storedPolicy{{scope, ages}}
+		kept := []Policy{{scope, ages}}
 		for _, stored := range s.policies {
 			if !stored.OverlapsScope(scope) {
 				kept = append(kept, stored)
@@ -92,7 +99,7 @@ func (r Registry) ReplacePolicy(ctx context.Context, scope Scope, ages Ages) err
 			}
 			for keys, isReplaced := range (keyrange.Set{scope.Keys}).DivideRange(stored.Keys) {
 				if !isReplaced {
-					kept = append(kept, storedPolicy{Scope{keys, stored.Pattern}, stored.Ages})
+					kept = append(kept, Policy{Scope{keys, stored.Pattern}, stored.Ages})
 				}
 			}
 		}

@@ -112,7 +112,7 @@ func (r Registry) ReleaseProtection(ctx context.Context, id uint64) error {
 var futurePolicyKeys = keyrange.Range{Start: "\x00", End: "\x00"}
 
 func (s *state) hasPolicyFor(keys keyrange.Range) bool {
-	return slices.ContainsFunc(s.policies, func(stored storedPolicy) bool { return stored.Keys.ContainsRange(keys) })
+	return slices.ContainsFunc(s.policies, func(stored Policy) bool { return stored.Keys.ContainsRange(keys) })
 }
 
 // inheritProtections protects keys, unless they have a policy, for the running feeds. Those find the policy before that expires.
@@ -130,13 +130,14 @@ func (s *state) inheritProtections(keys keyrange.Range) {
 
 // ProtectFeed replaces the protection of the feed id, which needs the changes of keys above timestamp. It protects the keys of
 // whole policies, and futurePolicyKeys if some of keys have none. It writes no shared protection
-// if another feed has recently done so, which bounds the PUTs for any count of feeds.
-func (r Registry) ProtectFeed(ctx context.Context, id uint64, keys keyrange.Set, timestamp uint64, isShared bool) error {
+// if another feed has recently done so, which bounds the PUTs for any count of feeds. It returns all policies.
+func (r Registry) ProtectFeed(ctx context.Context, id uint64, keys keyrange.Set, timestamp uint64, isShared bool) (policies []Policy, err error) {
 	ownerID := id
 	if isShared {
 		ownerID = sharedID
 	}
-	return r.updateState(ctx, func(s *state) error {
+	err = r.updateState(ctx, func(s *state) error {
+		policies = s.policies
 		s.removeProtections(id)
 		minExpiryTime := r.getExpiryTime(policy.ProtectionDuration - policy.ProtectionRenewalInterval)
 		protectRange := func(ownerID uint64, protected keyrange.Range) {
@@ -156,4 +157,5 @@ func (r Registry) ProtectFeed(ctx context.Context, id uint64, keys keyrange.Set,
 		}
 		return nil
 	})
+	return policies, err
 }

@@ -13,7 +13,6 @@ import (
 	"time"
 
 	"github.com/nuvola-fleet/ledger/internal/base/background"
-	"github.com/nuvola-fleet/ledger/internal/format/codec"
 	"github.com/nuvola-fleet/ledger/internal/policy"
 	"github.com/nuvola-fleet/ledger/internal/storeio"
 	"github.com/nuvola-fleet/ledger/objectstore"
@@ -45,7 +44,7 @@ func (r Registry) updateState(ctx context.Context, edit func(*state) error) erro
 		}
 		r.expireProtections(current)
 		current.nonce = r.store.Settings.GetRandom()
-		_, isOwn, err := r.store.SwapObject(ctx, storeio.Swap{Name: r.name, Body: codec.SealEnvelope(codec.KindRegistry, current.encodeState()), ExpectedETag: eTag})
+		_, isOwn, err := r.store.SwapObject(ctx, storeio.Swap{Name: r.name, Body: current.sealState(), ExpectedETag: eTag})
 		if err != nil || isOwn {
 			return err
 		}

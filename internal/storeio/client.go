@@ -17,6 +17,8 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/base/failure"
 	"github.com/nuvola-fleet/ledger/internal/base/instance"
 	"github.com/nuvola-fleet/ledger/internal/base/telemetry"
+	"github.com/nuvola-fleet/ledger/internal/clock"
+	"github.com/nuvola-fleet/ledger/internal/format/codec"
 	"github.com/nuvola-fleet/ledger/internal/overload"
 	"github.com/nuvola-fleet/ledger/internal/policy"
 	"github.com/nuvola-fleet/ledger/objectstore"
@@ -25,6 +27,7 @@ import (
 // Client is one instance's access to the store, with the services that every layer above needs.
 type Client struct {
 	instance.Services
+	*clock.Clock
 	Requests        *telemetry.StoreRequests
 	callCount       atomic.Int64
 	startupGetCount atomic.Int64
@@ -32,8 +35,6 @@ type Client struct {
 	store                               objectstore.Store
 	startedAt                           time.Time
 	getLatency, putLatency, listLatency latencyTracker
-	convergentClock                     convergentClock
-	wallClock                           wallClock
 	hasLoggedExpiration                 atomic.Bool
 	hasMarkedVersioning                 atomic.Bool
 	lastFailure                         atomic.Pointer[transientFailure]
@@ -69,11 +70,17 @@ func NewClient(store objectstore.Store, settings *config.Config) (*Client, error
 	tasks := background.NewGroup()
 	state := overload.NewState(overload.Environment{Tasks: tasks, MeasureLag: settings.MeasureLag, MaxLag: policy.GetMaxLag(settings), AddJitter: settings.AddJitter, HasPeers: settings.Peers != nil})
 	client := &Client{Services: instance.Services{Settings: settings, Tasks: tasks, Telemetry: recorder, Overload: state}, Requests: requests, store: store, startedAt: time.Now()}
-	client.installClockCorrection()
+	client.Clock = clock.NewClock(clock.Environment{
+		Services: client.Services, Store: store, GetUptime: client.GetUptime, GetRoundTrip: client.GetRoundTrip, OpenReports: client.openClockReports,
+	})
 	if settings.Peers != nil {
 		state.WatchLag()
 	}
 	return client, nil
+}
+
+func (c *Client) openClockReports(name string) clock.ReportList {
+	return ListObject[clock.Report]{Client: c, Name: name, Kind: codec.KindClockReports, PutItem: clock.PutReport, GetItem: clock.GetReport}
 }
 
 // GetUptime returns the time since NewClient, by the monotonic clock.

@@ -125,3 +125,12 @@ func (n Names) GetContentionName(id tree.HeadID) string {
 
 // GetOracleName returns the name of the timestamp oracle.
 func (n Names) GetOracleName() string { return n.prefix + "timestamp-oracle" }
+
+// GetClockReportsName returns the name of the reports of clock disagreements.
+func (n Names) GetClockReportsName() string { return n.prefix + "clock-reports" }
+
+// GetClockLagsName returns the name of the reports of the instances that have decided for the earlier of two clocks.
+func (n Names) GetClockLagsName() string { return n.prefix + "clock-lags" }
+
+// GetLastLoadedTimestampName returns the name of the highest timestamp of the load that created the database.
+func (n Names) GetLastLoadedTimestampName() string { return n.prefix + "last-loaded-timestamp" }

@@ -59,14 +59,8 @@ func (a *attempt) followCommittedAppends(ctx context.Context, write *head.Write)
 		return err
 	}
 	// view can be later than the prewrite, and have resolved an intent since.
-	a.raiseMinTimestamp(view.MaxCommitTimestamp + 1)
+	a.minTimestamp.RaiseValue(view.MaxCommitTimestamp + 1)
 	bound, err := a.resolver.BoundCommitTimestamps(ctx, view.GetRemoteAppenders(write.Key, a.owner.ID), a.call.freshness)
-	a.raiseMinTimestamp(bound + 1)
+	a.minTimestamp.RaiseValue(bound + 1)
 	return err
-}
-
-func (a *attempt) raiseMinTimestamp(timestamp uint64) {
-	a.mutex.Lock()
-	defer a.mutex.Unlock()
-	a.minTimestamp = max(a.minTimestamp, timestamp)
 }

@@ -7,6 +7,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/nuvola-fleet/ledger/internal/base/atomicmax"
 	"github.com/nuvola-fleet/ledger/internal/base/failure"
 	"github.com/nuvola-fleet/ledger/internal/base/telemetry"
 	"github.com/nuvola-fleet/ledger/internal/conflict"
@@ -48,17 +49,14 @@ type attempt struct {
 	repair *repair
 	// retained is nil unless the attempt has kept its intents for another Commit.
 	retained *repair
-	// isRejectionUnstored means that the last Commit had a stale read, that no copy of it can apply, and that the attempt is still pending.
-	isRejectionUnstored bool
 	// turn is that of the current run.
 	turn activeTurn
 	// conditionFreshness accepts the heads on which a condition may fail: those
 	// that were current after the closure's reads.
 	conditionFreshness partition.Freshness
-	// status is final once it is known that the attempt cannot commit, or has.
+	state              attemptState
+	// status is the last that the status object has reported. It is final in stateCommitted.
 	status head.Status
-	// isInDoubt means that a request that can commit the attempt was sent, and that its outcome is unknown.
-	isInDoubt bool
 	// aborted is nil unless resolveAttempt has sent an Abort, and is closed after its outcome.
 	aborted <-chan struct{}
 	// hasLostToIntent means that a blocker has committed a write to a key that the attempt has read.
@@ -69,12 +67,12 @@ type attempt struct {
 	maxWallTime uint64
 	// oracleVersion is that of the fence in listFences.
 	oracleVersion uint64
+	minTimestamp  atomicmax.Uint64
 
 	mutex sync.Mutex
 	// prewritten has every part that may have an intent.
-	prewritten   []*part
-	minTimestamp uint64
-	uploads      []tree.ObjectID
+	prewritten []*part
+	uploads    []tree.ObjectID
 }
 
 func (c *call) newAttempt() *attempt {
@@ -82,7 +80,8 @@ func (c *call) newAttempt() *attempt {
 	expiry := min(c.store.GetDelay(policy.Timeout(max(c.expiry, c.getMinExpiry()))), max(policy.MaxIntentExpiry, c.Settings.IntentExpiry))
 	a := &attempt{dependencies: c.dependencies, call: c, owner: head.Owner{Priority: c.priority, Expiry: uint64(expiry.Microseconds())}}
 	a.conditionFreshness = c.freshness
-	a.maxWallTime, a.minTimestamp = c.partitions.GetMaxWallMicros(), c.maxAcknowledged.GetValue()+1
+	a.maxWallTime = c.partitions.GetMaxWallMicros()
+	a.minTimestamp.RaiseValue(c.maxAcknowledged.GetValue() + 1)
 	if c.Settings.FillRandom(a.owner.ID[:]); c.queue.key != "" && c.partitions.Peers == nil {
 		c.setTicket(&a.owner.ID)
 	} else {

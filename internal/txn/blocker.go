@@ -92,7 +92,7 @@ func (a *attempt) waitOrAbort(ctx context.Context, p *part, blockers []conflict.
 		a.announceWait(blockers)
 	}
 	mayBeOvertaken := wasBlocked || hasIntents && slices.ContainsFunc(blockers, conflict.Blocker.IsPending)
-	if mayBeOvertaken && !p.sharesPutWithRivals(blockers) && p.view.FindIntent(a.owner.ID) == nil && !slices.ContainsFunc(blockers, isOlder) {
+	if mayBeOvertaken && !p.sharesPutWithBlockers(blockers) && p.view.FindIntent(a.owner.ID) == nil && !slices.ContainsFunc(blockers, isOlder) {
 		if err := a.lockPart(ctx, p); err != nil {
 			return err
 		}
@@ -113,9 +113,9 @@ func (a *attempt) waitOrAbort(ctx context.Context, p *part, blockers []conflict.
 	return err
 }
 
-// sharesPutWithRivals reports whether p is a Commit without reads that only attempts without reads block. All such
+// sharesPutWithBlockers reports whether p is a Commit without reads that only attempts without reads block. All such
 // Commits apply together after those, whereas with advisory locks each would wait for the one before it.
-func (p *part) sharesPutWithRivals(blockers []conflict.Blocker) bool {
+func (p *part) sharesPutWithBlockers(blockers []conflict.Blocker) bool {
 	return p.isCommit && len(p.reads) == 0 && !slices.ContainsFunc(blockers, func(b conflict.Blocker) bool {
 		in := p.view.FindIntent(b.ID)
 		return in == nil || slices.ContainsFunc(in.Locks, func(lock head.Lock) bool { return !lock.IsAdvisory })
@@ -127,7 +127,7 @@ func (a *attempt) checkForBlockers(ctx context.Context) error {
 	if a.call.isLocking || a.turn.isFromOwner() {
 		return nil
 	}
-	if a.skipCrowdedRound(ctx) {
+	if a.skipContendedRound(ctx) {
 		return &retryError{cause: telemetry.CommitWaiting}
 	}
 	// A Commit can wait for its turn to write, but a writer would invalidate its reads.

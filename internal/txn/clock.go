@@ -16,7 +16,7 @@ func (r *Runner) prepareStore(ctx context.Context) error {
 	return r.store.PrepareCommitClock(ctx, r.partitions.Directory.Names, r.sampleHeads)
 }
 
-// PrepareClock selects the clock of a new instance if the store's disagrees, because GetTimestamp cannot send a request.
+// PrepareClock selects the clock of a new instance, because GetTimestamp cannot send a request.
 func (r *Runner) PrepareClock(ctx context.Context) error {
 	return r.store.PrepareReadClock(ctx, r.partitions.Directory.Names, r.sampleHeads)
 }

@@ -21,7 +21,7 @@ import (
 //   - The commit timestamp is above the clock of every head at the time of the attempt's Prewrite there.
 //   - A Commit fails a condition only on a revision that was current while all reads of the attempt were valid.
 //     A chained read becomes valid later than it was made, so only a Commit has one.
-//   - While isInDoubt is set, only the status object can tell the outcome. Otherwise an attempt
+//   - In stateInDoubt, only the status object can tell the outcome. Otherwise an attempt
 //     that has not committed never will, and may roll back its intents without recording that.
 //
 // The steps are:
@@ -60,7 +60,7 @@ func (a *attempt) validateAttempt(ctx context.Context, commit *head.Request) err
 	if a.repair != nil && len(a.repair.rejected) > 0 {
 		return errNeedsRepair
 	}
-	commit.RoutingKey, commit.MinTimestamp, commit.MaxTimestamp = a.owner.PrimaryKey, a.minTimestamp, head.MaxTimestamp
+	commit.RoutingKey, commit.MinTimestamp, commit.MaxTimestamp = a.owner.PrimaryKey, a.minTimestamp.GetValue(), head.MaxTimestamp
 	if len(a.owner.UnlockedReads) > 0 {
 		if err := a.validateUnlockedReads(ctx, commit); err != nil {
 			return err
@@ -80,7 +80,7 @@ func (a *attempt) sendCommit(ctx context.Context, commit *head.Request) error {
 	commit.Timestamp, a.maxWallTime = a.Settings.GetWallMicros(), a.partitions.GetMaxWallMicros()
 	defer a.prioritizeHead(ctx, a.statusView.Keys.Start)()
 	submission := a.newSubmission(commit)
-	if a.isInDoubt {
+	if a.state == stateInDoubt {
 		submission.MarkCopySent()
 	} else {
 		a.withdrawConditionalCommit()
@@ -92,17 +92,13 @@ func (a *attempt) sendCommit(ctx context.Context, commit *head.Request) error {
 	}
 	result, err := a.waitForCommit(ctx, submission)
 	if err != nil {
-		if a.isInDoubt = submission.MayApply(); errors.As(err, new(*retryError)) || errors.Is(err, overload.ErrShed) || ctx.Err() == nil && errors.Is(err, context.DeadlineExceeded) {
+		if a.state = getStateAfterError(submission.MayApply()); errors.As(err, new(*retryError)) || errors.Is(err, overload.ErrShed) || ctx.Err() == nil && errors.Is(err, context.DeadlineExceeded) {
 			return a.settleOutcome(ctx, err)
 		}
 		return err
 	}
-	// The Commit may have applied before its record was pruned, or may still apply. Even
-	// CodeWrongRange is not final: an extrapolated base revision can outlast a merge.
-	a.isInDoubt = result.Code != head.CodeDone && (result.Code == head.CodeBelowWatermark || submission.MayApply())
 	a.statusView, a.status = result.View, result.Status
-	a.isRejectionUnstored = !submission.MayApply() && !result.View.IsPartial() && result.Rejection.Reason == head.ReasonStaleRead &&
-		result.View.Head.FindOutcome(commit).Code == head.CodeNotApplied
+	a.state = getStateAfterCommit(result.Outcome, submission.MayApply(), result.View.ProvesUnapplied(commit))
 	return a.settleOutcome(ctx, a.explainOutcome(result.Outcome))
 }
 
@@ -118,14 +114,14 @@ func (a *attempt) waitForCommit(ctx context.Context, submission *partition.Submi
 
 // settleOutcome aborts the attempt if it is in doubt. It returns nil if the attempt has committed, and otherwise cause.
 func (a *attempt) settleOutcome(ctx context.Context, cause error) error {
-	if a.isInDoubt {
+	if a.state == stateInDoubt {
 		status, err := a.resolver.DecideAttempt(overload.WithPriority(ctx, overload.PriorityInDoubt), a.owner.Attempt)
 		if err != nil {
 			return err
 		}
-		a.status, a.isInDoubt = status, false
+		a.status, a.state = status, getStateAfterDecision(status)
 	}
-	if a.status.State == head.StateCommitted {
+	if a.state == stateCommitted {
 		return nil
 	}
 	return cause

@@ -73,7 +73,7 @@ func (a *attempt) planConditionalCommit(ctx context.Context, all items) (parts [
 	a.conditional.ConditionalCommit = target.SendConditionalCommit(&head.Request{
 		Kind: head.KindCommit, BaseRevision: a.owner.BaseRevision, RoutingKey: a.owner.PrimaryKey, Span: primary.span,
 		Owner: a.owner, Reads: primary.reads, Writes: primary.writes, Fences: a.listFences(),
-		Timestamp: a.Settings.GetWallMicros(), MinTimestamp: a.minTimestamp, MaxTimestamp: head.MaxTimestamp,
+		Timestamp: a.Settings.GetWallMicros(), MinTimestamp: a.minTimestamp.GetValue(), MaxTimestamp: head.MaxTimestamp,
 		Prerequisite: head.Prerequisite{RoutingKey: other.span.Start, RequestID: a.conditional.prewriteID},
 	})
 	err = background.RunParallel(ctx, 2, func(ctx context.Context, index int) (err error) {
@@ -123,16 +123,16 @@ func (a *attempt) prewritePrerequisite(ctx context.Context, p *part) error {
 	for _, write := range inserted {
 		request.Reads = append(request.Reads, head.Read{Keys: keyrange.ForKey(write.Key), Revision: p.view.Revision})
 	}
-	a.isInDoubt = true
+	a.state = stateInDoubt
 	defer a.prioritizeHead(ctx, p.view.Keys.Start)()
 	submission := a.newSubmission(request)
 	result, err := a.sendPrewrite(ctx, p, submission)
 	if err != nil {
-		a.isInDoubt = submission.MayApply()
+		a.state = getStateAfterError(submission.MayApply())
 		return err
 	}
 	if result.Code == head.CodeWrongRange && !submission.MayApply() || result.Rejection.Reason != head.ReasonNone {
-		a.isInDoubt = false
+		a.state = stateUncommitted
 	}
 	return a.explainOutcome(result.Outcome)
 }

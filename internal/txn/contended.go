@@ -18,6 +18,9 @@ import (
 const maxContendedKeyCount = 1024
 
 func (d *dependencies) isKeyContended(key string) bool {
+	if d.store.GetUptime() >= time.Duration(d.contentionExpiry.GetValue()) {
+		return false
+	}
 	blockedAt, found := d.contendedKeys.Peek(key)
 	return found && time.Since(blockedAt) < policy.ContendedKeyMemory
 }
@@ -39,6 +42,7 @@ func (a *attempt) recordContendedKeys(blockers []conflict.Blocker, parts ...*par
 			}
 			if !write.IsAbsenceCheck() && !isAppend(write) && slices.ContainsFunc(blockers, writesKey) {
 				a.contendedKeys.Add(strings.Clone(write.Key), time.Now())
+				a.contentionExpiry.RaiseValue(uint64(a.store.GetUptime() + policy.ContendedKeyMemory))
 				isPrewriteContended = isPrewriteContended || !p.isCommit
 			}
 		}
@@ -67,7 +71,7 @@ func (a *attempt) hasBusyWrite(p *part) bool {
 }
 
 // isRacingWithoutTurn reports whether t has too many reads for a turn, and rewrites a key that a closure has just rewritten.
-// Through a combiner alone it would lose to each rival that is retrying, because those send their own PUTs.
+// Through a combiner alone it would lose to each conflicting call that is retrying, because those send their own PUTs.
 func (d *dependencies) isRacingWithoutTurn(t *Transaction) bool {
 	return t.readCount > policy.MaxTurnKeyCount && slices.ContainsFunc(t.readEntries, func(entry tree.Entry) bool {
 		return d.isRecentRewrite(&entry) && len(t.writes[entry.Key]) > 0

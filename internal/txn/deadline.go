@@ -23,7 +23,7 @@ func (a *attempt) checkTimeToCommit(ctx context.Context) error {
 		required = max(required, a.call.getContendedCommitTime(ctx)/2)
 	}
 	remaining := getRemainingTime(ctx)
-	if required = max(required, a.estimatePostingTime()); a.isInDoubt || remaining >= required {
+	if required = max(required, a.estimatePostingTime()); a.state == stateInDoubt || remaining >= required {
 		return nil
 	}
 	a.Telemetry.CountEvent(telemetry.CommitOverloaded)

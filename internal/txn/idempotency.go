@@ -32,8 +32,8 @@ type IdempotencyKey struct {
 	RecordKey string
 	// LegacyKey is the ordinary key at which format 1 stored the record, or "" if that is RecordKey.
 	LegacyKey string
-	// ReplaysLegacyValue means that a value of format 1 at LegacyKey is known to be the record.
-	ReplaysLegacyValue bool
+	// Prefix is the application's idempotency prefix, if LegacyKey is set.
+	Prefix string
 	// RequestDigest is "" if the caller gave none.
 	RequestDigest string
 	// IsFailureFinal makes the call's refusal final.
@@ -71,17 +71,29 @@ type Idempotency struct {
 	latestStart time.Time
 	// ordinaryDigest is that of the value at LegacyKey, once that is known not to be a record.
 	ordinaryDigest head.Digest
-	// hasLegacyFence means that the last run has declared LegacyFence.
-	hasLegacyFence bool
 	// wasRecordAbsent means that the last absence check has found no record.
 	wasRecordAbsent atomic.Bool
 	// hasFailed means that the closure or a condition has failed on consistent reads.
 	hasFailed bool
 	// isRefusing means that the call is writing its refusal.
 	isRefusing bool
-	// isRefusalOwn means that the refusal follows hasFailed, with an outcome that usesUpKey accepts.
-	isRefusalOwn bool
+	// finalFailure is the outcome of the call, if its refusal uses up the key.
+	finalFailure error
 }
+
+// UnconfirmedFailureError is the error of a call that has failed, and could not confirm that its refusal is stored.
+type UnconfirmedFailureError struct {
+	// Failure is the error of the closure or condition. It is not final: unless the refusal is stored, another call with the key can commit.
+	Failure error
+	// Err is the error of the refusal.
+	Err error
+}
+
+func (e *UnconfirmedFailureError) Error() string {
+	return fmt.Sprintf("%v: the failure of the call could not be confirmed, and may have used up its idempotency key: %v", e.Err, e.Failure)
+}
+
+func (e *UnconfirmedFailureError) Unwrap() error { return e.Err }
 
 // RunIdempotently calls runCall, which passes its argument to RunTransaction. If the
 // closure or a condition fails, it stores a refusal before it returns that error. The record also takes precedence over other lasting errors.
@@ -105,11 +117,16 @@ func (r *Runner) RunIdempotently(ctx context.Context, key IdempotencyKey, runCal
 	if outcome == nil || !state.hasFailed && !errors.Is(outcome, errSlowFirstRead) {
 		return commit, outcome
 	}
-	state.isRefusing, state.isRefusalOwn = true, state.hasFailed && usesUpKey(outcome)
+	if state.isRefusing = true; state.IsFailureFinal && state.hasFailed && usesUpKey(outcome) {
+		state.finalFailure = outcome
+	}
 	replay, err := r.RunTransaction(ctx, state, func(*Transaction) error { return nil })
 	if unknown, isUnknown := errors.AsType[*UnknownOutcomeError](err); isUnknown {
 		// Only the refusal is in doubt. The caller's writes were not applied.
 		err = fmt.Errorf("%w: the failure of the call could not be recorded: %w", failure.ErrRetryable, unknown.Err)
+		if state.finalFailure != nil {
+			err = &UnconfirmedFailureError{Failure: outcome, Err: fmt.Errorf("%w: %w", failure.ErrRetryable, unknown.Err)}
+		}
 	}
 	if err != nil || replay.IsReplay {
 		return replay, err
@@ -175,8 +192,8 @@ func (c *call) measureFirstRead() time.Duration {
 func (c *call) addRecordWrites(ctx context.Context, t *Transaction) error {
 	state := c.idempotency
 	value := record{requestDigest: state.RequestDigest, result: t.result}
-	if state.isRefusing && state.IsFailureFinal && state.isRefusalOwn {
-		value = newFinalRefusal(state.RequestDigest)
+	if state.finalFailure != nil {
+		value = newFinalRefusal(state.RequestDigest, state.finalFailure)
 	} else if state.isRefusing {
 		if err := background.SleepFor(ctx, policy.GetRefusalAge(c.measureFirstRead())-time.Since(state.latestStart)); err != nil {
 			return err
@@ -273,12 +290,12 @@ func (c *call) findReplay(ctx context.Context, outcome error) (Commit, error) {
 			state.latestStart = start
 		}
 	case stored.refusalAge != 0:
-		return Commit{}, failure.ErrEarlierCallFailed
+		return Commit{}, stored.explainRefusal()
 	case stored.requestDigest != "" && state.RequestDigest != "" && stored.requestDigest != state.RequestDigest:
 		return Commit{}, failure.ErrIdempotencyKeyReused
 	default:
-		if entry.Key == state.LegacyKey && !state.ReplaysLegacyValue {
-			if err := c.requireEqualLegacyCall(ctx, c.queue.lastRun, entry); err != nil {
+		if entry.Key == state.LegacyKey {
+			if err := c.requireLegacyDeclaration(ctx); err != nil {
 				return Commit{}, err
 			}
 		}

@@ -34,7 +34,7 @@ func (a *attempt) consultOracle(ctx context.Context) (err error) {
 		use.isBounded = !isCurrent || use.loadCount > maxOracleLoadCount
 	}
 	a.oracleVersion = version
-	a.raiseMinTimestamp(floor + 1)
+	a.minTimestamp.RaiseValue(floor + 1)
 	return a.partitions.WaitForOracleFloor(ctx, floor)
 }
 

@@ -30,7 +30,7 @@ func (a *attempt) choosePlan(ctx context.Context, t *Transaction, all items) err
 	if err := checkReadLimits(all.reads); err != nil {
 		return err
 	}
-	if a.minTimestamp = max(a.minTimestamp, t.minTimestamp); len(all.reads) > 0 {
+	if a.minTimestamp.RaiseValue(t.minTimestamp); len(all.reads) > 0 {
 		a.conditionFreshness = a.partitions.RequireFresh()
 	}
 	if err := a.announceWrites(ctx, all); err != nil {
@@ -164,7 +164,7 @@ func getUnwrittenPrimaryKey(key string, view *partition.View) string {
 // then one with a busy key, then one that is slow to reach, then one with any add, then the one with most writes, then the busiest.
 func (a *attempt) selectPrimary(ctx context.Context, parts []*part) *part {
 	if index := slices.IndexFunc(parts, a.hasContendedWrite); index >= 0 {
-		return parts[index] // Rivals that chose different ones would block each other's Commits.
+		return parts[index] // Conflicting attempts that chose different ones would block each other's Commits.
 	}
 	hasAdd := func(p *part) bool { return slices.ContainsFunc(p.writes, isAddOrMerge) }
 	for _, isPreferred := range []func(*part) bool{

@@ -100,7 +100,7 @@ func (a *attempt) prewritePart(ctx context.Context, p *part) error {
 func (a *attempt) sendPrewrite(ctx context.Context, p *part, submission *partition.Submission) (partition.Result, error) {
 	a.addPrewritten(p)
 	submission.JoinTrace(ctx)
-	if ended := slices.DeleteFunc(a.listRivals(p), conflict.Blocker.IsPending); len(ended) > 0 {
+	if ended := slices.DeleteFunc(a.listConflictingAttempts(p), conflict.Blocker.IsPending); len(ended) > 0 {
 		a.resolver.ResendAfterBlockers(p.view, ended, submission)
 	} else {
 		submission.SendRequest(p.view)
@@ -112,7 +112,7 @@ func (a *attempt) sendPrewrite(ctx context.Context, p *part, submission *partiti
 	}
 	if err == nil {
 		p.view, p.isRejected = result.View, result.Rejection.Reason != head.ReasonNone
-		a.raiseMinTimestamp(result.MinTimestamp)
+		a.minTimestamp.RaiseValue(result.MinTimestamp)
 	}
 	return result, err
 }

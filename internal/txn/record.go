@@ -1,9 +1,13 @@
 package txn
 
 import (
+	"errors"
+	"fmt"
+	"slices"
 	"strings"
 	"time"
 
+	"github.com/nuvola-fleet/ledger/internal/base/failure"
 	"github.com/nuvola-fleet/ledger/internal/format/codec"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
 	"github.com/nuvola-fleet/ledger/internal/format/tree"
@@ -16,7 +20,7 @@ const recordMagic = keyrange.RecordMarker
 type record struct {
 	// refusalAge is at most the time from the start of any failed call until the refusal was stored.
 	refusalAge time.Duration
-	// nonce makes the values of any two refusals differ.
+	// nonce makes the values of any two refusals differ. In a final refusal it is 1 + an index in failureReasons, or 0.
 	nonce                 uint64
 	requestDigest, result string
 }
@@ -24,9 +28,21 @@ type record struct {
 // finalRefusalResult marks a refusal that no call replaces. Other refusals have no result.
 const finalRefusalResult = "final"
 
-// newFinalRefusal returns a refusal that uses up its key. The second release reads it as an ordinary refusal.
-func newFinalRefusal(requestDigest string) record {
-	return record{refusalAge: time.Microsecond, requestDigest: requestDigest, result: finalRefusalResult}
+// failureReasons is the classes of errors that a final refusal stores. It stores no message, which could outlast the erasure of its data.
+var failureReasons = []error{errors.New("the closure returned an error"), failure.ErrKeyExists, failure.ErrConditionFailed, failure.ErrNotFound}
+
+// newFinalRefusal returns a refusal that uses up its key.
+func newFinalRefusal(requestDigest string, outcome error) record {
+	index := max(slices.IndexFunc(failureReasons, func(reason error) bool { return errors.Is(outcome, reason) }), 0)
+	return record{refusalAge: time.Microsecond, nonce: uint64(1 + index), requestDigest: requestDigest, result: finalRefusalResult}
+}
+
+// explainRefusal returns the error of a call that finds the final refusal r. The caller that has failed may never have seen its own error.
+func (r record) explainRefusal() error {
+	if r.nonce == 0 || r.nonce > uint64(len(failureReasons)) {
+		return failure.ErrEarlierCallFailed
+	}
+	return fmt.Errorf("%w: %s", failure.ErrEarlierCallFailed, failureReasons[r.nonce-1].Error())
 }
 
 // isReplaceable reports whether r is a refusal over which a later call can commit.

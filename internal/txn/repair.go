@@ -105,13 +105,15 @@ func (a *attempt) planRepair(ctx context.Context, all items) error {
 // retainIntents reports whether the attempt, whose Commit has failed with err, keeps its intents and runs the closure
 // again in its next turn. Without an owner, only the Commit then races with other instances, and not the prewrites too.
 //
-// The rejected Commit has left no trace, so the next one is the attempt's only one that can apply. A member
-// of a fleet never sends a second one: callers of the second release identify a predicted version by its attempt.
+// The rejected Commit has left no trace, so the next one is the attempt's only one that can apply. A member of a fleet never sends a second one.
 func (a *attempt) retainIntents(ctx context.Context, err error) bool {
-	c, isUnstored := a.call, a.isRejectionUnstored
-	a.isRejectionUnstored = false
+	if a.state != stateRepeatable {
+		return false
+	}
+	a.state = stateUncommitted
+	c := a.call
 	retry, isRetry := errors.AsType[*retryError](err)
-	if !isRetry || !isUnstored || a.partitions.Peers != nil || len(a.prewritten) == 0 || c.hasVaryingPrewrites ||
+	if !isRetry || a.partitions.Peers != nil || len(a.prewritten) == 0 || c.hasVaryingPrewrites ||
 		a.repair != nil || len(a.owner.UnlockedReads)+len(a.uploads) > 0 {
 		return false
 	}

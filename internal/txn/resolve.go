@@ -15,7 +15,7 @@ func (a *attempt) resolveAttempt() {
 	if a.statusView == nil {
 		return
 	}
-	if a.isInDoubt {
+	if a.state == stateInDoubt {
 		a.Tasks.StartTask(policy.CleanupTimeout, func(ctx context.Context) {
 			status, err := a.resolver.DecideAttempt(ctx, a.owner.Attempt)
 			if a.Telemetry.ReportFailure(ctx, "abort attempt", err); err == nil {
@@ -25,7 +25,7 @@ func (a *attempt) resolveAttempt() {
 		return
 	}
 	status := a.status
-	if status.State != head.StateCommitted {
+	if a.state != stateCommitted {
 		status = head.Status{Attempt: a.owner.Attempt, State: head.StateAborted}
 		if a.lease.holdTime != 0 || slices.ContainsFunc(a.prewritten, a.mayHaveWaiters) {
 			a.aborted = a.startStatusRequest(head.KindAbort, a.owner.Attempt, a.statusView)
@@ -71,7 +71,7 @@ func (a *attempt) resolveParts(status head.Status) {
 		keys := p.span
 		keys.Start = max(keys.Start, p.view.Keys.Start)
 		// A queue for a key probably has a next call, whose Prewrite carries the Resolve.
-		if status.State == head.StateCommitted && !p.view.IsPartial() && (a.repair != nil || len(a.listRivals(p)) > 1) {
+		if status.State == head.StateCommitted && !p.view.IsPartial() && (a.repair != nil || len(a.listConflictingAttempts(p)) > 1) {
 			a.resolver.StartResolvingLater(keys, status)
 		} else {
 			a.resolver.StartResolving(p.view, keys, status)

@@ -52,7 +52,7 @@ func (c *call) prepareRetry(ctx context.Context, a *attempt, retry *retryError) 
 	maxFailureCount, wasRepairable := 2, a.repair != nil
 	if c.previous.readCount >= policy.LockingReadCount {
 		maxFailureCount = 1
-	} else if a.hasLostToIntent.Load() { // That rival was no faster, and locks would delay all others.
+	} else if a.hasLostToIntent.Load() { // That blocker was no faster, and locks would delay all others.
 		maxFailureCount++
 	}
 	c.locksBlindWrites = c.locksBlindWrites || slices.ContainsFunc(retry.blockers, c.previous.hasBlindWriteBlockedBy)

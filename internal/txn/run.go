@@ -42,6 +42,8 @@ type dependencies struct {
 	sharedReadTimes *lru.Cache[string, time.Time]
 	// contendedKeys has the time at which an intent on a key last blocked a write to it.
 	contendedKeys *lru.Cache[string, time.Time]
+	// contentionExpiry is the uptime from which no key counts as contended.
+	contentionExpiry atomicmax.Uint64
 }
 
 // Runner is one instance's write path.
@@ -77,6 +79,7 @@ type call struct {
 	// freshness accepts the heads that were read during the call.
 	freshness partition.Freshness
 	fences    []head.Fence
+	assumed   markerState
 	queue     queuePosition
 
 	uploads heldUploads
@@ -129,11 +132,14 @@ func (r *Runner) RunTransaction(ctx context.Context, idempotency *Idempotency, r
 	for {
 		a := c.newAttempt()
 		commit, err := c.runAttempt(ctx, a, run)
+		if err == nil && idempotency != nil && idempotency.isRefusing && !commit.IsReplay {
+			return commit, nil // No caller gets the timestamp of a refusal, and an interrupted commit wait would hide the call's failure.
+		}
 		if err == nil {
 			return a.acknowledgeCommit(ctx, commit)
 		}
 		var retry *retryError
-		if err = c.retryAfterLegacyFence(ctx, err); !errors.As(err, &retry) {
+		if err = c.retryAfterMarkerChange(ctx, err); !errors.As(err, &retry) {
 			if errors.Is(err, failure.ErrRetryable) {
 				a.waitForAbort(ctx, err)
 			}
@@ -210,6 +216,7 @@ func (c *call) runClosure(ctx context.Context, a *attempt, run func(*Transaction
 	}
 	telemetry.GetStepLog(ctx).CountAttempt()
 	startedAt := time.Now()
+	c.assumed = c.getMarkerState()
 	err = run(t)
 	t.runDuration = time.Since(startedAt) - t.readDuration
 	if readErr := t.session.GetFailure(); readErr != nil {
@@ -223,6 +230,7 @@ func (c *call) runClosure(ctx context.Context, a *attempt, run func(*Transaction
 			return Commit{}, classifyError(err)
 		}
 	}
+	c.declareFormat(t)
 	if c.fences = t.session.Fences; err == nil && t.err == nil {
 		err = a.checkKnownCondition(t)
 	}
@@ -232,7 +240,7 @@ func (c *call) runClosure(ctx context.Context, a *attempt, run func(*Transaction
 		}
 		return c.confirmOutcome(ctx, t, err, false)
 	}
-	if err := c.partitions.Directory.Format.RequireCurrentFormat(ctx); err != nil {
+	if err := c.partitions.Directory.Format.RequireWritableFormat(ctx); err != nil {
 		return Commit{}, classifyError(err)
 	}
 	if c.deferToOlderCalls(ctx, t) {
@@ -254,7 +262,7 @@ func (c *call) commitRun(ctx context.Context, a *attempt, t *Transaction) (Commi
 	switch {
 	case err == nil:
 		return Commit{Timestamp: a.status.Timestamp, Transaction: a.owner.ID, Result: t.result}, nil
-	case a.isInDoubt || errors.Is(err, config.ErrNoCommitReply):
+	case a.state == stateInDoubt || errors.Is(err, config.ErrNoCommitReply):
 		return Commit{}, &UnknownOutcomeError{Token: c.encodeToken(a.owner.Attempt), Err: err}
 	case errors.As(err, &condition):
 		a.releaseTurn()

@@ -18,7 +18,7 @@ import (
 // winner has waited, and sends no PUT until it has waited almost as long. Only the oldest calls race, and the queue costs no write.
 //
 // Calls that arrive together have the same ticket. Each races for one round, and then backs off for a random time. A call
-// with prewrites sees the intents of its rivals, and skips a round in which there are enough older ones.
+// with prewrites sees the intents of conflicting attempts, and skips a round in which there are enough older ones.
 
 // raceState is what a call knows of the races for its key.
 type raceState struct {
@@ -88,32 +88,32 @@ func (c *call) deferToOlderCalls(ctx context.Context, t *Transaction) bool {
 	return false
 }
 
-// listRivals returns the attempts with tickets that have intents in the head of p and share the status object of a. It sends no lookup.
-func (a *attempt) listRivals(p *part) (rivals []conflict.Blocker) {
+// listConflictingAttempts returns the attempts with tickets that have intents in the head of p and share the status object of a. It sends no lookup.
+func (a *attempt) listConflictingAttempts(p *part) (others []conflict.Blocker) {
 	for index := 0; a.call.queue.race.hasPrewrites && index < len(p.view.Intents); index++ {
 		if owner := p.view.Intents[index].Owner; owner.ID[0] == ticketMarker && a.statusView.Keys.ContainsKey(owner.PrimaryKey) {
-			rival := conflict.Blocker{Owner: owner}
+			other := conflict.Blocker{Owner: owner}
 			if position := slices.IndexFunc(a.statusView.Statuses, func(status head.Status) bool { return status.Attempt == owner.Attempt }); position >= 0 {
-				rival.Status = a.statusView.Statuses[position]
+				other.Status = a.statusView.Statuses[position]
 			}
-			rivals = append(rivals, rival)
+			others = append(others, other)
 		}
 	}
-	return rivals
+	return others
 }
 
-// skipCrowdedRound reports whether the heads of the plan show enough older rivals. The call then backs off without its prewrites.
-func (a *attempt) skipCrowdedRound(ctx context.Context) bool {
-	isCrowded := !a.turn.hasPrediction() && slices.ContainsFunc(a.plan.prewrites, func(p *part) bool {
-		return len(slices.DeleteFunc(a.listRivals(p), func(rival conflict.Blocker) bool {
-			return !rival.HasPriorityOver(&a.owner) || !a.resolver.MayBeRunning(rival)
-		})) >= policy.MaxRivalCount
+// skipContendedRound reports whether the heads of the plan show enough older conflicting attempts. The call then backs off without its prewrites.
+func (a *attempt) skipContendedRound(ctx context.Context) bool {
+	isContended := !a.turn.hasPrediction() && slices.ContainsFunc(a.plan.prewrites, func(p *part) bool {
+		return len(slices.DeleteFunc(a.listConflictingAttempts(p), func(other conflict.Blocker) bool {
+			return !other.HasPriorityOver(&a.owner) || !a.resolver.MayBeRunning(other)
+		})) >= policy.MaxOlderAttemptCount
 	})
-	if isCrowded {
+	if isContended {
 		a.call.queue.key = a.call.queue.race.key
 		a.recordLostRace(ctx)
 	}
-	return isCrowded
+	return isContended
 }
 
 // recordLostRace sets a backoff if the end of a is that of the call's round. An attempt that can retain its intents is a whole round.

@@ -53,7 +53,7 @@ func (r *Runner) ResolveToken(ctx context.Context, token string) (commit Commit,
 		return commit, false, fmt.Errorf("%w: token names revision %d of a partition that is at revision %d",
 			failure.ErrInvalidArgument, attempt.BaseRevision, view.Revision)
 	}
-	if err := r.partitions.Directory.Format.RequireCurrentFormat(ctx); err != nil {
+	if err := r.partitions.Directory.Format.RequireWritableFormat(ctx); err != nil {
 		return Commit{}, false, err
 	}
 	status, err := r.resolver.DecideAttempt(ctx, attempt)

@@ -36,7 +36,7 @@ type queuePosition struct {
 	// staleCounts counts, by key, the reads that failed validation.
 	staleCounts map[string]int
 	// lossCount counts the failures after which the call has asked for a turn.
-	// unfairLossCount counts those of them that may repeat forever, because the call has a lower chance than its rivals.
+	// unfairLossCount counts those of them that may repeat forever, because the call has a lower chance than the conflicting ones.
 	lossCount, unfairLossCount int
 	// backoffEnd is when a turn without an owner may start.
 	backoffEnd time.Time
@@ -186,14 +186,14 @@ func (a *attempt) acquireTurn(ctx context.Context) (knownReads, error) {
 // announceWrites passes the turn on if the Commit of all has to wait for other requests.
 func (a *attempt) announceWrites(ctx context.Context, all items) error {
 	t := &a.turn
-	if !t.isGranted() || t.NeedsCommit || t.request.OutlastsCommit || a.retained != nil {
+	if !t.isGranted() || t.request.OutlastsCommit || a.retained != nil {
 		return nil
 	}
 	hasOtherHead := slices.ContainsFunc(all.getRanges(), func(keys keyrange.Range) bool { return !t.View.Keys.ContainsRange(keys) })
 	if !hasOtherHead && (!a.partitions.MayLackNodes(t.View) || len(selectAbsenceChecks(all.writes)) == 0 || !t.isFromOwner()) {
 		return nil
 	}
-	commit := &head.Request{Kind: head.KindCommit, Owner: a.owner, Timestamp: a.Settings.GetWallMicros(), MinTimestamp: a.minTimestamp}
+	commit := &head.Request{Kind: head.KindCommit, Owner: a.owner, Timestamp: a.Settings.GetWallMicros(), MinTimestamp: a.minTimestamp.GetValue()}
 	for _, write := range all.writes {
 		if len(write.Value) > a.Settings.MaxInlineValueSize {
 			write.Value, write.IsExternal = "", true

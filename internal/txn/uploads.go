@@ -128,7 +128,7 @@ func (c *call) releaseUploads() {
 	}
 	var unused []tree.ObjectID
 	for _, held := range c.uploads.byWrite {
-		if user := held.user.Load(); user == nil || !user.isInDoubt && user.status.State != head.StateCommitted {
+		if user := held.user.Load(); user == nil || !user.state.mayHaveCommitted() {
 			unused = append(unused, held.id)
 		}
 	}

@@ -9,6 +9,7 @@ import (
 	"testing/synctest"
 
 	"github.com/nuvola-fleet/ledger"
+	"github.com/nuvola-fleet/ledger/internal/lab/jobtest"
 	"github.com/nuvola-fleet/ledger/objectstore"
 )
 
@@ -25,7 +26,7 @@ func TestErasureRemovesTemporaryFileOfKilledWriter(t *testing.T) {
 			return nil
 		})
 		path := filepath.Join(store.root, temporaryDirectoryName, "unfinished")
-		if err := errors.Join(err, os.WriteFile(path, []byte("secret"), fileMode), db.EraseKey(t.Context(), "key"), db.Close(t.Context())); err != nil {
+		if err := errors.Join(err, os.WriteFile(path, []byte("secret"), fileMode), db.EraseKey(t.Context(), "key", jobtest.WithNewID()), db.Close(t.Context())); err != nil {
 			t.Fatal(err)
 		}
 		if _, err := os.Stat(path); !errors.Is(err, fs.ErrNotExist) {

@@ -11,15 +11,19 @@ import (
 type observedSettings struct {
 	expiration  atomic.Pointer[string]
 	isVersioned atomic.Bool
+	// lastVersionPage is the progress of checkSuspendedVersioning.
+	lastVersionPage atomic.Pointer[versionPage]
 }
+
+// isVersionID is false for an object that was written without versioning.
+func isVersionID(id string) bool { return id != "" && id != "null" }
 
 func (o *observedSettings) recordHeader(header http.Header) {
 	// A directory bucket sends "NotImplemented" instead of a rule.
 	if expiration := header.Get("X-Amz-Expiration"); expiration != "" && expiration != "NotImplemented" {
 		o.expiration.Store(new(expiration))
 	}
-	// The version ID of an object that was written without versioning is "null".
-	if versionID := header.Get("X-Amz-Version-Id"); versionID != "" && versionID != "null" {
+	if isVersionID(header.Get("X-Amz-Version-Id")) {
 		o.isVersioned.Store(true)
 	}
 }

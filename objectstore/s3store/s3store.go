@@ -12,6 +12,7 @@ import (
 	"strings"
 	"sync/atomic"
 
+	"github.com/nuvola-fleet/ledger/internal/base/storehint"
 	"github.com/nuvola-fleet/ledger/objectstore"
 )
 
@@ -45,6 +46,11 @@ func (s *Store) GetTimeBounds() (objectstore.TimeBounds, bool) {
 func (s *Store) GetObject(ctx context.Context, name string, cachedETag objectstore.ETag) (objectstore.Object, error) {
 	if err := objectstore.ValidateName(name); err != nil {
 		return objectstore.Object{}, err
+	}
+	if storehint.HasHint(ctx, storehint.ErasureEnd) {
+		if err := s.checkSuspendedVersioning(ctx); err != nil {
+			return objectstore.Object{}, err
+		}
 	}
 	input := request{operation: operationGet, key: s.keyPrefix + name}
 	if cachedETag != objectstore.NoETag {

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/nuvola-fleet/ledger/internal/lab/jobtest"
 	"github.com/nuvola-fleet/ledger/table"
 )
 
@@ -26,9 +27,9 @@ func TestHistoryListsOnlyVersionsAfterRemovalOfOrg(t *testing.T) {
 	runWithFixture(t, 1, func(t *testing.T, f *fixture) {
 		db := f.instances[0].DB
 		f.publishConfig(http.StatusCreated, "erased")
-		requireNoError(t, orgGroup.EraseParent(t.Context(), db, "acme"))
+		requireNoError(t, orgGroup.EraseParent(t.Context(), db, "acme", jobtest.WithNewID()))
 		deleted := f.publishConfig(http.StatusCreated, "deleted").Version
-		requireNoError(t, orgGroup.DeleteParent(t.Context(), db, "acme"))
+		requireNoError(t, orgGroup.DeleteParent(t.Context(), db, "acme", jobtest.WithNewID()))
 		expected := []string{f.publishConfig(http.StatusCreated, "current").Version, deleted}
 		if versions := f.listVersions(channelPath+"/history", func() {}); !slices.Equal(versions, expected) {
 			t.Errorf("versions=%q, expected %q", versions, expected)

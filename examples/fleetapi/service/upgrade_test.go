@@ -9,6 +9,7 @@ import (
 	"github.com/nuvola-fleet/ledger"
 	"github.com/nuvola-fleet/ledger/admin"
 	"github.com/nuvola-fleet/ledger/examples/fleetapi/service"
+	"github.com/nuvola-fleet/ledger/internal/lab/jobtest"
 	"github.com/nuvola-fleet/ledger/internal/lab/knownbug"
 	"github.com/nuvola-fleet/ledger/table"
 )
@@ -67,7 +68,7 @@ func (f *fixture) dropSlugFence() {
 	db := f.instances[0].DB
 	indexes, err := legacySlugs.ListIndexes(f.t.Context(), db)
 	requireNoError(f.t, err)
-	requireNoError(f.t, legacySlugs.DropIndex(f.t.Context(), db, indexes[0].Name))
+	requireNoError(f.t, legacySlugs.DropIndex(f.t.Context(), db, indexes[0].Name, jobtest.WithNewID()))
 }
 
 func TestUpgradeFencesSlugsAgainAfterRollback(t *testing.T) {
@@ -142,7 +143,7 @@ func TestEmailsStayUniqueAcrossDropAndRebuildOfFoldedIndex(t *testing.T) {
 	runWithFixture(t, 2, func(t *testing.T, f *fixture) {
 		db := f.instances[0].DB
 		f.expectStatus(http.StatusCreated, f.acme, "POST /v1/orgs/acme/members", `{"name":"A","email":"ada@example.com"}`)
-		requireNoError(t, members.DropIndex(t.Context(), db, "folded-email"))
+		requireNoError(t, members.DropIndex(t.Context(), db, "folded-email", jobtest.WithNewID()))
 		f.expectStatus(http.StatusCreated, f.acme, "POST /v1/orgs/acme/members", `{"name":"A","email":"weiß@example.com"}`)
 		for _, expectedErr := range []error{table.ErrIndexDropped, nil} {
 			if err := service.BuildIndexes(t.Context(), db, table.BuildOptions{RebuildDropped: expectedErr == nil}); !errors.Is(err, expectedErr) {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/nuvola-fleet/ledger"
 	"github.com/nuvola-fleet/ledger/admin"
+	"github.com/nuvola-fleet/ledger/internal/lab/jobtest"
 	"github.com/nuvola-fleet/ledger/table"
 )
 
@@ -61,7 +62,7 @@ func TestWebhookContinuesAfterErasureOfAnotherOrg(t *testing.T) {
 		stopWebhook()
 		f.expectStatus(http.StatusCreated, f.globex, "POST /v1/orgs/globex/usage", `{"units":1}`)
 		f.publishConfig(http.StatusCreated, "first")
-		requireNoError(t, orgGroup.EraseParent(t.Context(), f.instances[0].DB, "globex"))
+		requireNoError(t, orgGroup.EraseParent(t.Context(), f.instances[0].DB, "globex", jobtest.WithNewID()))
 		defer f.startWebhook(0, r)()
 		r.requireSlugs(t, "first")
 	})

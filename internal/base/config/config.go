@@ -70,6 +70,8 @@ type Config struct {
 
 	// CreateIfMissing creates the database when the store has none.
 	CreateIfMissing bool
+	// CreationFormatVersion, if set, replaces the current storage format in an empty database that the instance creates. Tests of upgrades set it.
+	CreationFormatVersion int
 	// DedicatedStatus selects status objects that hold no user keys.
 	DedicatedStatus bool
 	// DeclineCombinerRole keeps the instance from applying other instances' requests.

@@ -3,6 +3,7 @@ package handoff
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 )
 
 // maxIdleWorkerCount bounds the goroutines that keep their grown stack for a later job.
@@ -16,14 +17,14 @@ type Workers[Job any] struct {
 
 	mutex    sync.Mutex
 	idle     []*worker[Job]
-	isClosed bool
+	isClosed atomic.Bool
 }
 
-// worker has a signal while it is idle. Workers.mutex guards job and hasJob.
+// worker keeps its signal until its goroutine ends. job is set before hasJob.
 type worker[Job any] struct {
 	signal *Signal
 	job    Job
-	hasJob bool
+	hasJob atomic.Bool
 }
 
 // NewWorkers returns Workers whose idle goroutines take their signals from pool.
@@ -36,50 +37,57 @@ func (w *Workers[Job]) StartJob(job Job) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	last := len(w.idle) - 1
-	if w.isClosed {
+	if w.isClosed.Load() {
 		go w.runJob(job)
 		return
 	} else if last < 0 {
-		w.startWorker(&worker[Job]{job: job, hasJob: true})
+		w.startWorker(job)
 		return
 	}
 	next := w.idle[last]
-	w.idle, next.job, next.hasJob = w.idle[:last], job, true
-	next.signal.HandOff()
+	signal := next.signal
+	w.idle, next.job = w.idle[:last], job
+	next.hasJob.Store(true)
+	signal.HandOff()
 }
 
-func (w *Workers[Job]) startWorker(self *worker[Job]) {
+func (w *Workers[Job]) startWorker(job Job) {
+	self := &worker[Job]{job: job}
 	w.goroutines.Go(func() {
-		for self.hasJob {
+		for hasJob := true; hasJob; hasJob = w.waitForJob(self) {
 			w.runJob(self.job)
-			*self = worker[Job]{}
-			w.waitForJob(self)
+			var noJob Job
+			self.job = noJob
 		}
+		self.signal.ReleaseSignal()
 	})
 }
 
-// waitForJob leaves self without a job if its goroutine should end.
-func (w *Workers[Job]) waitForJob(self *worker[Job]) {
-	w.mutex.Lock()
-	defer w.mutex.Unlock()
-	if w.isClosed || len(w.idle) >= maxIdleWorkerCount {
-		return
+// waitForJob returns false if the goroutine of self should end.
+func (w *Workers[Job]) waitForJob(self *worker[Job]) bool {
+	if self.signal == nil || self.signal.event == nil {
+		self.signal = w.pool.TakeSignal()
 	}
-	self.signal = w.pool.TakeSignal()
-	defer self.signal.ReleaseSignal()
-	for w.idle = append(w.idle, self); !self.hasJob && !w.isClosed; w.mutex.Lock() {
-		w.mutex.Unlock()
+	w.mutex.Lock()
+	mayWait := !w.isClosed.Load() && len(w.idle) < maxIdleWorkerCount
+	if mayWait {
+		w.idle = append(w.idle, self)
+	}
+	w.mutex.Unlock()
+	for mayWait && !self.hasJob.Load() && !w.isClosed.Load() {
 		self.signal.WaitForSignal(context.Background())
 	}
+	return self.hasJob.Swap(false)
 }
 
 // Close waits for the running jobs, and ends every goroutine.
 func (w *Workers[Job]) Close() {
 	w.mutex.Lock()
+	w.isClosed.Store(true)
 	for _, idle := range w.idle {
 		idle.signal.WakeWaiter()
 	}
-	w.idle, w.isClosed = nil, true
+	w.idle = nil
 	w.mutex.Unlock()
 	w.goroutines.Wait()
 }

@@ -29,7 +29,8 @@ type direction struct {
 	// transfer repeats the system call until it neither would block nor is interrupted.
 	transfer func() error
 
-	mutex  sync.Mutex
+	// mutex is nil if the caller serializes its calls.
+	mutex  *sync.Mutex
 	buffer []byte
 	count  int
 	err    error
@@ -37,14 +38,19 @@ type direction struct {
 
 // NewStream returns an equivalent of file's Read and Write. They observe its
 // deadlines and its Close.
-func NewStream(file File) io.ReadWriter { return newStream(file, readDescriptor, writeDescriptor) }
+func NewStream(file File) io.ReadWriter {
+	return newStream(file, readDescriptor, writeDescriptor, false)
+}
 
-func newStream(file File, read, write systemCall) io.ReadWriter {
+func newStream(file File, read, write systemCall, isSerialized bool) io.ReadWriter {
 	descriptor, err := file.SyscallConn()
 	if err != nil {
 		return file
 	}
 	s := &stream{}
+	if !isSerialized {
+		s.reads.mutex, s.writes.mutex = new(sync.Mutex), new(sync.Mutex)
+	}
 	s.reads.bindCall("read", descriptor.Read, read)
 	s.writes.bindCall("write", descriptor.Write, write)
 	return s
@@ -57,7 +63,12 @@ type connection struct {
 
 // WrapConnection returns socket with the Read and Write of NewStream.
 func WrapConnection(socket *net.TCPConn) net.Conn {
-	return connection{socket, newStream(socket, readSocket, writeSocket)}
+	return connection{socket, newStream(socket, readSocket, writeSocket, false)}
+}
+
+// WrapSerializedConnection is WrapConnection for a caller with at most one Read and one Write at a time, such as a tls.Conn.
+func WrapSerializedConnection(socket *net.TCPConn) net.Conn {
+	return connection{socket, newStream(socket, readSocket, writeSocket, true)}
 }
 
 func (c connection) Read(buffer []byte) (int, error)  { return c.stream.Read(buffer) }
@@ -94,8 +105,10 @@ func (d *direction) bindCall(name string, poll func(func(uintptr) bool) error, c
 }
 
 func (d *direction) transferBytes(buffer []byte) (int, error) {
-	d.mutex.Lock()
-	defer d.mutex.Unlock()
+	if d.mutex != nil {
+		d.mutex.Lock()
+		defer d.mutex.Unlock()
+	}
 	d.buffer = buffer[:min(len(buffer), maxTransferSize)]
 	err := d.transfer()
 	if d.buffer = nil; err != nil {

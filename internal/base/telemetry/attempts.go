@@ -69,13 +69,18 @@ func (l *StepLog) GetConflictDelay(since time.Time) (delay time.Duration) {
 
 // CollectKeys enables RecordKey.
 func (l *StepLog) CollectKeys() {
-	l.updateLog(func() { l.keys = slices.Grow(l.keys, 1) })
+	if l != nil {
+		l.collectsKeys.Store(true)
+	}
 }
 
 // RecordKey records an internal key that the call reads or writes.
 func (l *StepLog) RecordKey(key string) {
+	if l == nil || !l.collectsKeys.Load() {
+		return
+	}
 	l.updateLog(func() {
-		if l.keys != nil && len(l.keys) < maxKeyCount && !slices.Contains(l.keys, key) {
+		if len(l.keys) < maxKeyCount && !slices.Contains(l.keys, key) {
 			l.keys = append(l.keys, key)
 		}
 	})

@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -61,8 +62,9 @@ type StepLog struct {
 	steps      []*stepContext
 	firstSteps [6]*stepContext
 	attempts   Attempts
-	// keys is nil unless CollectKeys was called.
-	keys []string
+	keys       []string
+
+	collectsKeys atomic.Bool
 }
 
 // stepContext is the state of a step and, in the same allocation, its context. The root of a log has no Kind.

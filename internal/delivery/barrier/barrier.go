@@ -83,6 +83,18 @@ func (t *Table) PlaceBarrier(ctx context.Context, start string, b Barrier) error
 	return background.SleepUnless(ctx, b.Timeout, running.done)
 }
 
+// GetKeys returns the keys of the barriers with id in the head at start.
+func (t *Table) GetKeys(start string, id uint64) (keys keyrange.Set) {
+	t.updateState(start, func(s *headState) {
+		for _, b := range s.barriers {
+			if b.ID == id {
+				keys = append(keys, b.Keys...)
+			}
+		}
+	})
+	return keyrange.NewSet(keys...)
+}
+
 // ReleaseBarriers removes the barriers with id from the head at start, and calls loadFresh. It returns a revision that was
 // current during the call. If possible, that precedes the requests that the barriers have delayed.
 func (t *Table) ReleaseBarriers(ctx context.Context, start string, id uint64, loadFresh func() (*delivery.View, error)) (*delivery.View, error) {

@@ -18,7 +18,7 @@ type content struct {
 	entries         []entry
 }
 
-// lagMarker is in the upper 16 bits of a nonce whose next 16 bits are a lag in milliseconds. The second release draws all bits at random.
+// lagMarker is in the upper 16 bits of a nonce whose next 16 bits are a lag in milliseconds.
 const lagMarker = 0x1a9d
 
 // getLag returns how long the goroutines of the writer were waiting for a CPU.
@@ -50,11 +50,11 @@ func encodeContent(store *storeio.Client, kind codec.Kind, owner uint64, entries
 // decodeContent returns a free object for a body that it cannot read. Outboxes
 // and leases hold nothing that their owners do not send again.
 //
-// Requests of an older format are not applied: their sender may be unable to read
+// Requests of format 1 are not applied: their sender may be unable to read
 // the head, and its conditions do not cover the idempotency records of this format.
 func decodeContent(kind codec.Kind, body []byte) content {
 	d, err := codec.OpenEnvelope(kind, body)
-	if err != nil || d.GetVersion() != codec.FormatVersion {
+	if err != nil || d.GetVersion() < codec.BaseVersion {
 		return content{}
 	}
 	decoded := content{d.GetUint(), d.GetUint(), d.GetUint(), codec.GetList(d, func(d *codec.Decoder) entry {

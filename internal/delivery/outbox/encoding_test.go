@@ -5,19 +5,21 @@ import (
 	"testing"
 
 	"github.com/nuvola-fleet/ledger/internal/base/config"
-	"github.com/nuvola-fleet/ledger/internal/base/instance"
 	"github.com/nuvola-fleet/ledger/internal/format/codec"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/lab/fuzztest"
-	"github.com/nuvola-fleet/ledger/internal/overload"
 	"github.com/nuvola-fleet/ledger/internal/storeio"
+	"github.com/nuvola-fleet/ledger/objectstore/memstore"
 )
 
 // Outboxes and leases have one encoding. An unreadable one is a free object, not an error.
 func FuzzDecodeContent(f *testing.F) {
 	const kind = codec.KindOutbox
-	services := instance.Services{Settings: config.NewConfig(), Overload: overload.NewState(overload.Environment{})}
-	service := &Service{Services: services, store: &storeio.Client{Services: services}}
+	store, err := storeio.NewClient(memstore.NewStore(), config.NewConfig())
+	if err != nil {
+		f.Fatal(err)
+	}
+	service := &Service{Services: store.Services, store: store}
 	f.Add(fuzztest.GetPayload(f, kind, encodeContent(service.store, kind, 7, []entry{
 		{1, &head.Request{Kind: head.KindCommit, Writes: []head.Write{{Operation: head.OperationAdd, Key: "key", Delta: 1}}}},
 		{2, &head.Request{Kind: head.KindCleanUp, Edit: &head.Edit{CreatedLinks: []string{"key"}}}},

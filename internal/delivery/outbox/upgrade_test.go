@@ -23,8 +23,8 @@ func TestRequestsOfOlderFormatAreIgnored(t *testing.T) {
 		body = binary.LittleEndian.AppendUint32(body, crc32.Checksum(body, crc32.MakeTable(crc32.Castagnoli)))
 		return len(decodeContent(codec.KindOutbox, body).entries)
 	}
-	if entryCount := countEntries(codec.FormatVersion, e.Bytes); entryCount != 1 {
-		t.Errorf("version=%d: entryCount=%d, expected 1", codec.FormatVersion, entryCount)
+	if entryCount := countEntries(codec.BaseVersion, e.Bytes); entryCount != 1 {
+		t.Errorf("version=%d: entryCount=%d, expected 1", codec.BaseVersion, entryCount)
 	}
 	// Format 1 has fewer fields. They are all zero here, so one prefix is the request in that format.
 	for size := range len(e.Bytes) + 1 {

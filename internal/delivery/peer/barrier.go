@@ -32,10 +32,10 @@ type barrierServer struct {
 	barriers *barrier.Table
 }
 
-// CanPlaceBarrier reports whether the head at start has an owner, and that serves barriers.
+// CanPlaceBarrier reports whether the head at start has an owner.
 func (s *Service) CanPlaceBarrier(start string) bool {
-	owner, hasOwner := s.Mesh.FindOwner(HashHead(start))
-	return hasOwner && !owner.IsLegacy()
+	_, hasOwner := s.Mesh.FindOwner(HashHead(start))
+	return hasOwner
 }
 
 // PlaceBarrier is barrier.Table.PlaceBarrier at the owner. It returns the last revision that the owner then knows, without a Sequence.
@@ -64,17 +64,26 @@ func (s barrierServer) servePlacement(ctx context.Context, d *codec.Decoder, e *
 	if err != nil {
 		return err
 	}
-	var extent head.Extent
+	extent := newBarrierExtent(start, b.Keys)
 	if !b.DelaysCommits && len(b.Keys) > 0 {
 		extent.Keys = b.Keys.GetSpan()
 	}
-	if isViewTooLarge(view.Contents, &extent) {
+	if isViewTooLarge(view.Contents, extent) {
 		return nil
 	}
-	return s.encodeView(ctx, e, view, &extent)
+	return s.encodeView(ctx, e, view, extent)
 }
 
-// ReleaseBarriers is barrier.Table.ReleaseBarriers at the owner. The view has all intents and statuses.
+// newBarrierExtent selects all statuses and intents of the head at start, but of a large intent only the part in the span of keys.
+// A reader uses the view only for the keys that delivery.View.HasIntentsIn accepts.
+func newBarrierExtent(start string, keys keyrange.Set) *head.Extent {
+	if len(keys) == 0 {
+		return &head.Extent{LargeIntentKeys: keyrange.ForKey(start)}
+	}
+	return &head.Extent{LargeIntentKeys: keys.GetSpan()}
+}
+
+// ReleaseBarriers is barrier.Table.ReleaseBarriers at the owner. The view is that of newBarrierExtent.
 func (s *Service) ReleaseBarriers(ctx context.Context, start string, id uint64) (*delivery.View, error) {
 	var e codec.Encoder
 	e.PutString(start)
@@ -93,12 +102,12 @@ func (s barrierServer) serveRelease(ctx context.Context, d *codec.Decoder, e *co
 		return err
 	}
 	s.Mesh.RecordRead(HashHead(start), HashHead(start))
-	freshness := s.host.RequireFresh()
+	freshness, extent := s.host.RequireFresh(), newBarrierExtent(start, s.barriers.GetKeys(start, id))
 	view, err := s.barriers.ReleaseBarriers(ctx, start, id, func() (*delivery.View, error) { return s.host.LoadStoredView(markRead(ctx), start, freshness) })
-	if err != nil || isViewTooLarge(view.Contents, &head.Extent{}) {
+	if err != nil || isViewTooLarge(view.Contents, extent) {
 		return err
 	}
-	return s.encodeView(ctx, e, view, &head.Extent{})
+	return s.encodeView(ctx, e, view, extent)
 }
 
 func (s *Service) callForView(ctx context.Context, start string, method mesh.Method, payload []byte) (*delivery.View, error) {

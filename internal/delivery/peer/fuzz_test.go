@@ -97,7 +97,7 @@ func openCaller(t *testing.T) (*partition.Manager, *splicingTransport) {
 	view := partitiontest.LoadHead(t, managers[0], "")
 	result, err := managers[0].SubmitRequest(t.Context(), view, makeRequest(view, head.KindCommit, 0, keyCount))
 	if err == nil {
-		err = managers[0].FlushHead(t.Context(), result.View, head.FlushPlan{Live: result.View.Live})
+		err = managers[0].Maintenance.FlushHead(t.Context(), result.View, head.FlushPlan{Live: result.View.Live})
 	}
 	if err != nil {
 		t.Fatal(err)
@@ -160,7 +160,7 @@ func runCalls(ctx context.Context, caller *partition.Manager) (entryCount int, e
 	if view, err = caller.LoadHeadByStart(ctx, keys.Start); err != nil {
 		return 0, err
 	}
-	return entryCount, caller.SplitHead(ctx, view, []string{makeKey(keyCount / 2)})
+	return entryCount, caller.Maintenance.SplitHead(ctx, view, []string{makeKey(keyCount / 2)})
 }
 
 func runSplice(t *testing.T, s splice) (entryCount, callCount int, err error) {

@@ -22,7 +22,7 @@ import (
 // there. Only the owner then reads the head and its nodes, as with a working network. A request is a method and its payload.
 
 func isMailboxMethod(method mesh.Method) bool {
-	return method == methodSubmitRequest || method == methodReadOwner || method == methodReadRevision || method == methodReadHead
+	return method == methodSubmitRequest || method == methodReadOwner || method == methodReadRevision
 }
 
 // needsMailbox reports whether this instance can reach the owner of the head at start only through the store.

@@ -28,8 +28,7 @@ type headQuery struct {
 	extent   head.Extent
 	// needsOwner is not sent.
 	needsOwner bool
-	// isForWait is not sent to an earlier release.
-	isForWait bool
+	isForWait  bool
 }
 
 func putHeadQuery(e *codec.Encoder, query *headQuery) {
@@ -43,7 +42,7 @@ func getHeadQuery(d *codec.Decoder) headQuery {
 	return headQuery{d.GetString(), d.GetBool(), time.Duration(d.GetInt()), getExtent(d), false, false}
 }
 
-// getSlicedQuery reads what sendQuery sends in a fleet without earlier releases.
+// getSlicedQuery reads what sendQuery sends.
 func getSlicedQuery(d *codec.Decoder) (query headQuery, knownVersion uint64) {
 	query, knownVersion = getHeadQuery(d), d.GetUint()
 	query.isForWait = d.GetBool()
@@ -103,10 +102,7 @@ func (s *Service) loadPartialView(ctx context.Context, query *headQuery) (*deliv
 // sendQuery calls a replica of the first key of query, or else the owner. It returns the encoded view.
 func (s *Service) sendQuery(ctx context.Context, query *headQuery) (*codec.Decoder, replica, error) {
 	e := codec.Encoder{Bytes: make([]byte, 0, 256)}
-	if putHeadQuery(&e, query); s.Mesh.HasLegacyMembers() {
-		d, err := s.CallOwner(ctx, HashHead(query.start), methodReadHead, e.Bytes)
-		return d, replica{}, err
-	}
+	putHeadQuery(&e, query)
 	known := s.GetSliceMap(query.start)
 	e.PutUint(known.Version)
 	e.PutBool(query.isForWait)

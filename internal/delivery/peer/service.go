@@ -29,9 +29,8 @@ import (
 )
 
 const (
-	methodReadHead mesh.Method = iota + 1
-	methodReadRevision
-	methodReadSubtree
+	methodReadRevision mesh.Method = iota + 2
+	_
 	methodSubmitRequest
 	// MethodReserveMerge and the methods after it are served by package partition.
 	MethodReserveMerge
@@ -40,7 +39,7 @@ const (
 	MethodPrefetchHead
 )
 
-// A fleet uses these methods only if it has no member of an earlier release.
+// Methods of reads and replicas.
 const (
 	methodReadOwner mesh.Method = iota + 26
 	methodReadReplica
@@ -128,9 +127,7 @@ func NewService(store *storeio.Client, names storeio.Names, host Host, nodes Nod
 	s.followers, _ = lru.New[sliceID, *follower](maxFollowerCount)
 	s.announcedEdits, _ = lru.New[string, *announcedEdit](maxAnnouncedCount)
 	s.prefetchedNodes, _ = lru.New[tree.ObjectID, struct{}](maxAnnouncedCount)
-	s.handleHeadMethod(methodReadHead, "peer.read_head", s.serveHead)
 	s.handleHeadMethod(methodReadRevision, "peer.read_revision", s.serveRevision)
-	s.HandleMethod(methodReadSubtree, "peer.read_subtree", s.serveSubtree)
 	s.handleHeadMethod(methodReadOwner, "peer.read_head", compressReplies(s.serveOwnerRead))
 	s.HandleMethod(methodReadReplica, "peer.read_replica", compressReplies(s.serveReplicaRead))
 	s.HandleMethod(methodReadReplicaRevision, "peer.read_revision", compressReplies(s.serveReplicaRevision))

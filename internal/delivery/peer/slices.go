@@ -91,8 +91,8 @@ func (m *sliceMaps) putLaterMap(e *codec.Encoder, start string, knownVersion uin
 
 // GetSliceMap returns the slices to which this instance sends the reads of the head at start.
 func (s *Service) GetSliceMap(start string) slicing.Map {
-	if s.Mesh.HasLegacyMembers() || s.Mesh.IsIsolated() {
-		return slicing.Map{} // A replica could be on a member that lacks its methods, and has no mailbox.
+	if s.Mesh.IsIsolated() {
+		return slicing.Map{} // A replica has no mailbox.
 	}
 	return s.sliceMaps.getMap(start)
 }

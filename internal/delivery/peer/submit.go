@@ -11,6 +11,7 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/delivery/peer/slicing"
 	"github.com/nuvola-fleet/ledger/internal/format/codec"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
+	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
 	"github.com/nuvola-fleet/ledger/internal/overload"
 	"github.com/nuvola-fleet/ledger/objectstore"
 )
@@ -92,7 +93,9 @@ func (s *Service) serveRequest(ctx context.Context, d *codec.Decoder, e *codec.E
 	if f.extent != nil && result.Code == head.CodeBlocked {
 		f.extent.Attempt = result.Blocker.Attempt
 		// The caller only selects the attempts to wait for. The head checks its request again.
-		f.extent.SelectsFirstKey = isViewTooLarge(result.View.Contents, f.extent)
+		if isViewTooLarge(result.View.Contents, f.extent) {
+			f.extent.LargeIntentKeys = keyrange.ForKey(f.extent.Keys.Start)
+		}
 	}
 	head.PutOutcome(e, result.Outcome)
 	e.PutBool(result.WasNeeded)

@@ -23,7 +23,6 @@ import (
 // that range, or else at the owner, and stays there when it is notified. A notification is a hint: the listener
 // then reads again. One call updates and renews all subscriptions of an instance to one slice.
 
-// An earlier release uses methods 20 and 21. Its waits poll if their owner lacks those, and so do the waits of this one.
 const (
 	methodSubscribe mesh.Method = iota + 24
 	methodNotify

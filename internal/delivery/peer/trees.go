@@ -173,10 +173,9 @@ func (t *remoteTree) selectTarget(options tree.ScanOptions) replica {
 	return t.service.selectReplica(t.service.GetSliceMap(t.query.start), t.query.section, options.Keys, options.Reverse)
 }
 
-// linkSubtrees keeps the caller from loading the nodes that the sender of f has left unread.
+// linkSubtrees keeps the caller from loading the nodes that the sender of f has left unread. Only a point read leaves any.
 func (t *remoteTree) linkSubtrees(f *tree.Fragment, isPointRead bool) {
-	if !isPointRead || len(f.Pointers) != 1 || t.service.Mesh.HasLegacyMembers() {
-		t.service.linkLegacySubtrees(f)
+	if !isPointRead || len(f.Pointers) != 1 {
 		return
 	}
 	knownCount := 0

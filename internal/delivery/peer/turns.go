@@ -19,8 +19,7 @@ import (
 )
 
 const (
-	methodAcquireLegacyTurn mesh.Method = iota + 16
-	methodReleaseTurn
+	methodReleaseTurn mesh.Method = iota + 17
 	methodAcquireTurn
 	methodAnnounceWrites
 )
@@ -28,7 +27,6 @@ const (
 // ServeTurns offers turns to the closures of all members. It must precede Start.
 func (s *Service) ServeTurns(turns *turn.Table) {
 	s.turns = turns
-	s.handleHeadMethod(methodAcquireLegacyTurn, "peer.acquire_turn", s.serveLegacyTurn)
 	s.handleHeadMethod(methodAcquireTurn, "peer.acquire_turn", s.serveTurn)
 	s.handleHeadMethod(methodAnnounceWrites, "peer.announce_writes", s.serveAnnouncement)
 	s.handleHeadMethod(methodReleaseTurn, "peer.release_turn", func(_ context.Context, d *codec.Decoder, e *codec.Encoder) error {
@@ -41,9 +39,6 @@ func (s *Service) ServeTurns(turns *turn.Table) {
 
 // AcquireTurn asks the owner of the head that starts at start for a turn, or returns ErrNoOwner.
 func (s *Service) AcquireTurn(ctx context.Context, start string, request turn.Request) (grant turn.Grant, err error) {
-	if owner, hasOwner := s.Mesh.FindOwner(HashHead(start)); hasOwner && owner.IsLegacy() {
-		return s.acquireLegacyTurn(ctx, start, request)
-	}
 	var e codec.Encoder
 	e.PutString(start)
 	codec.PutList(&e, request.RewrittenKeys, (*codec.Encoder).PutString)
@@ -89,7 +84,7 @@ func (s *Service) serveTurn(ctx context.Context, d *codec.Decoder, e *codec.Enco
 	return s.encodeView(ctx, e, grant.View, &head.Extent{Keys: keyrange.ForKey(request.GetFirstKey())})
 }
 
-// putTurnTerms appends the fields with which the requests of both releases end.
+// putTurnTerms appends the last fields of a request.
 func putTurnTerms(e *codec.Encoder, request *turn.Request) {
 	head.PutTransactionID(e, request.Transaction)
 	e.PutUint(request.Priority)
@@ -158,11 +153,11 @@ func (s *Service) serveAnnouncement(ctx context.Context, d *codec.Decoder, e *co
 	return err
 }
 
-// ReleaseTurn ends a turn in the background. If the call is lost, the turn times out. Only the second release needs key.
-func (s *Service) ReleaseTurn(start, key string, transaction tree.TransactionID) {
+// ReleaseTurn ends a turn in the background. If the call is lost, the turn times out.
+func (s *Service) ReleaseTurn(start string, transaction tree.TransactionID) {
 	var e codec.Encoder
 	e.PutString(start)
-	e.PutString(key)
+	e.PutString("") // Version 0.4 compatibility: its owner skips a second string.
 	head.PutTransactionID(&e, transaction)
 	s.Tasks.StartTask(s.store.GetDelay(policy.MaxExclusiveDuration), func(ctx context.Context) { _, _ = s.CallOwner(ctx, HashHead(start), methodReleaseTurn, e.Bytes) })
 }

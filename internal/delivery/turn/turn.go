@@ -59,8 +59,6 @@ type Grant struct {
 	View *delivery.View
 	// Versions has what the Commit is expected to find, for the keys that have been written recently.
 	Versions []Version
-	// NeedsCommit means that the owner takes no announcement, as in the second release.
-	NeedsCommit bool
 }
 
 // Version is the newest version of a key. A predicted one has a timestamp only for Request.NeedsTimestamps.

@@ -18,6 +18,7 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
 	"github.com/nuvola-fleet/ledger/internal/format/tree"
+	"github.com/nuvola-fleet/ledger/internal/lab/jobtest"
 	"github.com/nuvola-fleet/ledger/internal/partition"
 	"github.com/nuvola-fleet/ledger/objectstore"
 	"github.com/nuvola-fleet/ledger/tuple"
@@ -69,7 +70,7 @@ func TestErasureWaitsForPurgeOfInterruptedErasure(t *testing.T) {
 		d.insertMembers("acme", 3000)
 		commit := d.putMember(memberKey{"globex", 1}, member{Email: "secret@test"})
 		d.abandonPurge(commit.Timestamp, keyrange.Range{Start: head.IndexEntryPrefix, End: makeEmailEntryRange("g").Start}, makeEmailEntryRange("secret@test"))
-		d.requireError(members.EraseRecord(t.Context(), d.db, memberKey{"globex", 1}), nil)
+		d.requireError(members.EraseRecord(t.Context(), d.db, memberKey{"globex", 1}, jobtest.WithNewID()), nil)
 		d.requireSecretCount(0)
 	}, withSmallNodes, func(settings *config.Config) { settings.CompactionLeafCount = 1 })
 }
@@ -109,14 +110,14 @@ func TestErasureRemovesIntentsThatOtherHeadsHaveCopied(t *testing.T) {
 	const start = keyrange.UserNamespace + "m"
 	for headPutCount, changeLayout := range map[int64]func(context.Context, *partition.Manager, *partition.View) error{
 		1: func(ctx context.Context, manager *partition.Manager, view *partition.View) error {
-			return manager.SplitHead(ctx, view, []string{start + "0"})
+			return manager.Maintenance.SplitHead(ctx, view, []string{start + "0"})
 		},
 		3: func(ctx context.Context, manager *partition.Manager, view *partition.View) error {
 			lower, err := manager.LoadHead(ctx, keyrange.UserNamespace, manager.RequireFresh())
 			if err != nil {
 				return err
 			}
-			return manager.MergeBusyHead(ctx, lower, view, time.Now().Add(time.Minute))
+			return manager.Maintenance.MergeBusyHead(ctx, lower, view, time.Now().Add(time.Minute))
 		},
 	} {
 		runInDatabase(t, func(t *testing.T, d *database) {
@@ -136,7 +137,7 @@ func TestErasureRemovesIntentsThatOtherHeadsHaveCopied(t *testing.T) {
 			}
 			d.requireError(changeLayout(t.Context(), manager, view), nil)
 			time.Sleep(time.Minute)
-			d.requireError(orgs.EraseParent(t.Context(), d.db, "acme"), nil)
+			d.requireError(orgs.EraseParent(t.Context(), d.db, "acme", jobtest.WithNewID()), nil)
 			d.requireSecretCount(0)
 		}, ledger.WithStatusPlacement(ledger.DedicatedStatus))
 	}
@@ -166,7 +167,7 @@ func TestErasureReachesEntriesThatRetentionHasTrimmed(t *testing.T) {
 		d.requireError(members.DeclareRetention(d.db, ledger.Retention{MaxAge: time.Hour}), nil)
 		time.Sleep(2 * time.Hour)
 		d.requireIntact(0)
-		d.requireError(members.EraseRecord(t.Context(), d.db, memberKey{"acme", 1}), nil)
+		d.requireError(members.EraseRecord(t.Context(), d.db, memberKey{"acme", 1}, jobtest.WithNewID()), nil)
 		d.requireSecretCount(0)
 	})
 }
@@ -185,10 +186,10 @@ func TestErasureReachesTrimmedEntryInReplacedNode(t *testing.T) {
 		manager := engine.UnwrapHandle(trimmer).GetResolver().Partitions
 		view, err := manager.LoadHead(t.Context(), makeEmailEntryRange("secret@test").Start, manager.RequireFresh())
 		d.requireError(err, nil)
-		d.requireError(manager.FlushHead(t.Context(), view, head.FlushPlan{Live: view.Live, History: view.History}), nil)
+		d.requireError(manager.Maintenance.FlushHead(t.Context(), view, head.FlushPlan{Live: view.Live, History: view.History}), nil)
 		d.requireError(errors.Join(members.DeclareRetention(trimmer, shortHistory), trimmer.ApplyRetention(t.Context())), nil)
 		d.requireSecretCount(1)
-		d.requireError(members.EraseRecord(t.Context(), d.db, memberKey{"acme", 1}), nil)
+		d.requireError(members.EraseRecord(t.Context(), d.db, memberKey{"acme", 1}, jobtest.WithNewID()), nil)
 		d.requireSecretCount(0)
 		d.requireIntact(0)
 	})
@@ -216,7 +217,7 @@ func TestErasureRemovesEntriesOfDeadAttempt(t *testing.T) {
 		})
 		d.requireError(err, nil)
 		d.requireSecretCount(1)
-		d.requireError(members.EraseRecord(t.Context(), d.openInstance().DB, memberKey{"acme", 1}), nil)
+		d.requireError(members.EraseRecord(t.Context(), d.openInstance().DB, memberKey{"acme", 1}, jobtest.WithNewID()), nil)
 		d.requireSecretCount(0)
 	})
 }
@@ -242,7 +243,7 @@ func TestRepeatedErasureFinishesPurgeOfUnlistedEntry(t *testing.T) {
 			time.Sleep(time.Minute)
 		}
 		d.abandonPurge(commit.Timestamp, makeEmailEntryRange("secret@test"))
-		d.requireError(members.EraseRecord(t.Context(), d.db, memberKey{"acme", 1}), nil)
+		d.requireError(members.EraseRecord(t.Context(), d.db, memberKey{"acme", 1}, jobtest.WithNewID()), nil)
 		d.requireSecretCount(0)
 	})
 }

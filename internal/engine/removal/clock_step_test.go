@@ -8,7 +8,6 @@ import (
 
 	"github.com/nuvola-fleet/ledger"
 	"github.com/nuvola-fleet/ledger/internal/base/config"
-	"github.com/nuvola-fleet/ledger/internal/engine/removal"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
 	"github.com/nuvola-fleet/ledger/internal/lab/scenario"
@@ -24,7 +23,7 @@ func runWithoutStoreTime(t *testing.T, script func(t *testing.T, d *database)) {
 	})
 }
 
-// The clock is ahead between two requests that follow the erasure's last commit, so no head has a timestamp of that interval.
+// The clock is ahead between two requests that follow the erasure's start.
 func TestErasureSucceedsAfterBackwardClockStep(t *testing.T) {
 	for stepRequestNumber, hasStepped := int64(1), true; hasStepped && !t.Failed(); stepRequestNumber++ {
 		runWithoutStoreTime(t, func(t *testing.T, d *database) {
@@ -38,18 +37,18 @@ func TestErasureSucceedsAfterBackwardClockStep(t *testing.T) {
 					return time.Now()
 				}
 			})
-			matchLastCommit := d.matchStoredHead(keyrange.TableNamespace, func(h *head.Head) bool {
-				_, found := h.FindBufferedVersion(removal.ErasureKey)
+			matchStart := d.matchStoredHead(keyrange.IdempotencyNamespace, func(h *head.Head) bool {
+				_, found := h.FindBufferedVersion(keyrange.JobNamespace + "rstalled")
 				return found
 			})
-			connection.SuspendRequests(scenario.MatchAfter(matchLastCommit, func(scenario.Request) bool {
+			connection.SuspendRequests(scenario.MatchAfter(matchStart, func(scenario.Request) bool {
 				requestCount.Add(1)
 				return false
 			}))
-			d.requireError(members.EraseRecord(t.Context(), db, stalledMember), nil)
+			d.requireError(members.EraseRecord(t.Context(), db, stalledMember, withStalledJobID), nil)
 			d.requireSecretCount(0)
 			if hasStepped = requestCount.Load() > stepRequestNumber; requestCount.Load() == 0 {
-				t.Fatal("no PUT has stored removal.ErasureKey")
+				t.Fatal("no PUT has stored the job's record")
 			}
 		})
 	}

@@ -14,6 +14,7 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/engine/removal"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
+	"github.com/nuvola-fleet/ledger/internal/lab/jobtest"
 	"github.com/nuvola-fleet/ledger/internal/lab/remnants"
 	"github.com/nuvola-fleet/ledger/internal/lab/scenario"
 	"github.com/nuvola-fleet/ledger/table"
@@ -43,7 +44,9 @@ func TestErasureLeavesNoEntryInCursorOfOtherCompaction(t *testing.T) {
 		purge := head.Purge{Ranges: keyrange.Set{entries}, Scope: entries, Removal: head.RemovalTrimmed, MaxEndTimestamp: uint64(db.GetTimestamp())}
 		return removal.NewRemover(engine.UnwrapHandle(db)).TrimVersions(ctx, purge)
 	}
-	deleteOtherParent := func(ctx context.Context, db *ledger.DB) error { return orgs.DeleteParent(ctx, db, "initech") }
+	deleteOtherParent := func(ctx context.Context, db *ledger.DB) error {
+		return orgs.DeleteParent(ctx, db, "initech", jobtest.WithNewID())
+	}
 	for _, test := range []struct {
 		name         string
 		compactIndex removalCall
@@ -75,7 +78,7 @@ func TestErasureLeavesNoEntryInCursorOfOtherCompaction(t *testing.T) {
 
 				db, connection := d.openScriptedInstance()
 				replies, result := connection.SuspendReplies(scenario.MatchAfter(d.matchStoredHead(entries.Start, hasErasurePurge), scenario.MatchAll)), make(chan error, 1)
-				go func() { result <- orgs.EraseParent(t.Context(), db, "acme") }()
+				go func() { result <- orgs.EraseParent(t.Context(), db, "acme", jobtest.WithNewID()) }()
 				<-replies.GetMatched()
 				time.Sleep(head.MinClaimTimeout)
 

@@ -11,30 +11,21 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/engine"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
+	"github.com/nuvola-fleet/ledger/internal/jobs"
 	"github.com/nuvola-fleet/ledger/internal/partition"
 	"github.com/nuvola-fleet/ledger/internal/partition/bulk"
 	"github.com/nuvola-fleet/ledger/internal/partition/sweep"
-	"github.com/nuvola-fleet/ledger/internal/txn"
 )
 
 const (
 	// maxDeletionWidth bounds the partitions of one transaction of DeleteRange.
 	maxDeletionWidth    = 64
 	maxSweptObjectCount = 64
-	minLargeKeyCount    = 64
 )
 
 // NewStubPurge returns the purge that replaces the values of keys that had ended at timestamp with stubs.
 func NewStubPurge(timestamp uint64, keys ...string) head.Purge {
-	return head.Purge{Ranges: newKeySet(keys), MaxTimestamp: timestamp, MaxEndTimestamp: timestamp}
-}
-
-func newKeySet(keys []string) keyrange.Set {
-	ranges := make([]keyrange.Range, len(keys))
-	for index, key := range keys {
-		ranges[index] = keyrange.ForKey(key)
-	}
-	return keyrange.NewSet(ranges...)
+	return head.Purge{Ranges: keyrange.NewKeySet(keys...), MaxTimestamp: timestamp, MaxEndTimestamp: timestamp}
 }
 
 // NewKeyPurge returns the purge that leaves nothing of the versions in ranges that had ended
@@ -49,33 +40,8 @@ func NewKeyPurge(timestamp uint64, scope keyrange.Range, ranges ...keyrange.Rang
 // RunTransaction commits the writes of run, which must be safe to repeat. After a large transaction it
 // waits for the flushes of its heads, so that a series of them leaves room for the application's writes.
 func (r Remover) RunTransaction(ctx context.Context, run func(*engine.Run) error) error {
-	_, err := r.commitTransaction(ctx, run)
+	_, err := jobs.CommitTransaction(ctx, r.engine, run)
 	return err
-}
-
-// commitTransaction is RunTransaction that returns the commit.
-func (r Remover) commitTransaction(ctx context.Context, run func(*engine.Run) error) (txn.Commit, error) {
-	var last *txn.Transaction
-	commit, err := r.engine.RunCommitStep(ctx, stepName, func(ctx context.Context) (txn.Commit, error) {
-		return r.engine.RunTransaction(ctx, nil, func(tx *engine.Tx) error {
-			last = tx.GetTransaction()
-			last.MarkErasable()
-			return run(tx.GetRun())
-		})
-	})
-	if err != nil {
-		return commit, err
-	}
-	keys := last.ListWrittenKeys()
-	if len(keys) < minLargeKeyCount {
-		return commit, nil
-	}
-	return commit, r.partitions.VisitHeads(ctx, newKeySet(keys), func(ctx context.Context, view *partition.View, part keyrange.Set) (*partition.View, error) {
-		return r.waitForMaintenance(ctx, view, part[0].Start, func(view *partition.View) bool {
-			settings := r.partitions.Settings
-			return head.GetEntriesSize(view.Live)+head.GetEntriesSize(view.History) <= view.GetShape(settings).MaxHeadSize/2 || view.Head.PlanFlush(settings).IsEmpty()
-		})
-	})
 }
 
 // GetTimestamp returns a timestamp at or above every acknowledged commit in keys.
@@ -91,117 +57,68 @@ func (r Remover) GetTimestamp(ctx context.Context, keys keyrange.Range) (timesta
 }
 
 // DeleteRange deletes all values in keys, in one transaction for every maxDeletionWidth
-// partitions. check, if not nil, runs first in each of them.
+// partitions. check, if not nil, runs in each of them.
 func (r Remover) DeleteRange(ctx context.Context, keys keyrange.Range, check func(*engine.Run) error) error {
-	return r.visitDeletionParts(ctx, keys, func(part keyrange.Range) error {
-		return r.RunTransaction(ctx, func(run *engine.Run) error {
+	for !keys.IsEmpty() {
+		part, err := r.selectFirstPartitions(ctx, keys)
+		if err != nil {
+			return err
+		}
+		err = r.RunTransaction(ctx, func(run *engine.Run) error {
 			if run.Transaction.DeleteRange(head.DeletedRange{Keys: part, IncludesRecords: true}); check == nil {
 				return nil
 			}
 			return check(run)
 		})
-	})
-}
-
-// visitDeletionParts passes keys to visit in parts of maxDeletionWidth partitions.
-func (r Remover) visitDeletionParts(ctx context.Context, keys keyrange.Range, visit func(keyrange.Range) error) error {
-	if keys.IsEmpty() {
-		return nil
-	}
-	starts, err := r.partitions.Directory.ListStarts(ctx, keys)
-	for index := 0; index < len(starts) && err == nil; index += maxDeletionWidth {
-		part := keyrange.Range{Start: starts[index], End: keys.End}
-		if index+maxDeletionWidth < len(starts) {
-			part.End = starts[index+maxDeletionWidth]
+		if err != nil {
+			return err
 		}
-		err = visit(part)
+		keys.Start = part.End
 	}
-	return err
+	return nil
 }
 
-// EraseKeys deletes keys and erases all their values.
-func (r Remover) EraseKeys(ctx context.Context, keys ...string) error {
-	deletion, err := r.BeginDeletion(ctx, newKeySet(keys))
-	if err != nil {
-		return err
+// selectFirstPartitions returns the part of keys that is in their first maxDeletionWidth partitions.
+func (r Remover) selectFirstPartitions(ctx context.Context, keys keyrange.Range) (keyrange.Range, error) {
+	starts, err := r.partitions.Directory.ListStarts(ctx, keys)
+	if len(starts) > maxDeletionWidth {
+		keys.End = starts[maxDeletionWidth]
 	}
-	return deletion.eraseKeys(ctx, keys)
+	return keys, err
 }
 
-func (d *Deletion) eraseKeys(ctx context.Context, keys []string) error {
-	if err := d.deleteKeys(ctx, keys); err != nil {
-		return err
-	}
-	return d.eraseHistories(ctx, keys)
-}
-
-// EraseHistories erases all values of keys except those that are current at its start.
-func (r Remover) EraseHistories(ctx context.Context, keys ...string) error {
-	deletion, err := r.BeginDeletion(ctx, newKeySet(keys))
-	if err == nil {
-		err = deletion.CheckRetainedKeys(ctx, newKeySet(keys))
-	}
-	if err != nil {
-		return err
-	}
-	return deletion.eraseHistories(ctx, keys)
-}
-
-func (d *Deletion) eraseHistories(ctx context.Context, keys []string) error {
+// EraseInternalKeys deletes keys and erases all their values. It has no cutoff, so it is only for values that Ledger can compute again.
+func (r Remover) EraseInternalKeys(ctx context.Context, keys ...string) error {
 	if len(keys) == 0 {
 		return nil
 	}
-	return d.purgeAndFinishCall(ctx, NewStubPurge(d.GetTimestamp(), keys...))
-}
-
-func (d *Deletion) purgeAndFinishCall(ctx context.Context, purge head.Purge) error {
-	if err := d.remover.EraseVersions(ctx, []head.Purge{purge}); err != nil {
-		return err
-	}
-	return d.FinishCall(ctx)
-}
-
-// EraseRange deletes keys, and erases them with all their values.
-func (r Remover) EraseRange(ctx context.Context, keys keyrange.Range) error {
-	deletion, err := r.BeginDeletion(ctx, keyrange.NewSet(keys))
-	if err != nil {
-		return err
-	}
-	err = r.visitDeletionParts(ctx, keys, func(part keyrange.Range) error {
-		return deletion.DeleteRanges(ctx, keyrange.Set{part}, func(run *engine.Run, _ keyrange.Set) error {
-			run.Transaction.DeleteRange(head.DeletedRange{Keys: part, IncludesRecords: true})
-			return nil
-		})
+	commit, err := jobs.CommitTransaction(ctx, r.engine, func(run *engine.Run) error {
+		for _, key := range keys {
+			run.Transaction.AddWrite(head.Write{Operation: head.OperationDelete, Key: key})
+		}
+		return nil
 	})
 	if err != nil {
 		return err
 	}
-	return deletion.purgeAndFinishCall(ctx, NewKeyPurge(deletion.GetTimestamp(), keys, keys))
+	return r.EraseVersions(ctx, []head.Purge{NewStubPurge(commit.Timestamp, keys...)})
 }
 
 // EraseVersions returns when no stored object has a version that the purges select, and no
 // read can return one. Each stage is complete before the next starts, so a repetition
 // can still derive the keys of a stage from the versions of a later one.
 func (r Remover) EraseVersions(ctx context.Context, stages ...[]head.Purge) error {
-	// A pass that begins its delay after this check has a timestamp at or above those of the purges.
-	if err := r.registry.WaitForErasureDelays(ctx); err != nil {
+	if err := r.eraseStages(ctx, stages); err != nil {
 		return err
 	}
+	return r.eraseStartKeys(ctx, slices.Concat(stages...))
+}
+
+func (r Remover) eraseStages(ctx context.Context, stages [][]head.Purge) error {
 	purges := slices.Concat(stages...)
-	err := r.partitions.VisitHeads(ctx, getAllRanges(purges), func(ctx context.Context, view *partition.View, part keyrange.Set) (*partition.View, error) {
-		if view.IsReadOnly() {
-			return nil, failure.ErrReadOnly
-		}
-		// No earlier Prewrite can apply after ForgetRequests, so settleCommits finds all their intents.
-		return r.resolver.ForgetRequests(ctx, view, part)
-	})
-	if err != nil {
+	if err := r.prepareErasure(ctx, purges); err != nil {
 		return err
 	}
-	if err := r.settleCommits(ctx, purges); err != nil {
-		return err
-	}
-	sweeper := sweep.NewSweeper(r.partitions, maxSweptObjectCount)
 	for index, stage := range stages {
 		if err := r.runPurges(ctx, stage, maxErasureStepCount); err != nil {
 			return err
@@ -214,10 +131,7 @@ func (r Remover) EraseVersions(ctx context.Context, stages ...[]head.Purge) erro
 				scrubErr = outbox.ScrubOutboxes(ctx, r.partitions.Store, r.partitions.Directory.Names, r.partitions.Settings.ReclaimDelay)
 			})
 		}
-		starts, err := sweeper.SweepRanges(ctx, getAllRanges(stage))
-		if err == nil {
-			err = r.engine.GetSweepScheduler().ScheduleSweeps(ctx, starts)
-		}
+		err := r.sweepObjects(ctx, stage)
 		if scrub.Wait(); err != nil || scrubErr != nil {
 			return errors.Join(err, scrubErr)
 		}
@@ -226,4 +140,32 @@ func (r Remover) EraseVersions(ctx context.Context, stages ...[]head.Purge) erro
 		return err
 	}
 	return r.logErasedKeys(ctx, purges)
+}
+
+// prepareErasure returns when no request or intent can add a version that purges select.
+func (r Remover) prepareErasure(ctx context.Context, purges []head.Purge) error {
+	// A pass that begins its delay after this check has a timestamp at or above those of the purges.
+	if err := r.registry.WaitForErasureDelays(ctx); err != nil {
+		return err
+	}
+	err := r.partitions.VisitHeads(ctx, getAllRanges(purges), func(ctx context.Context, view *partition.View, part keyrange.Set) (*partition.View, error) {
+		if view.IsReadOnly() {
+			return nil, failure.ErrReadOnly
+		}
+		// No earlier Prewrite can apply after ForgetRequests, so settleCommits finds all their intents.
+		return r.resolver.ForgetRequests(ctx, view, part)
+	})
+	if err != nil {
+		return err
+	}
+	return r.settleCommits(ctx, purges)
+}
+
+// sweepObjects reclaims the objects that the finished purges have replaced.
+func (r Remover) sweepObjects(ctx context.Context, purges []head.Purge) error {
+	starts, err := sweep.NewSweeper(r.partitions, maxSweptObjectCount).SweepRanges(ctx, getAllRanges(purges))
+	if err == nil {
+		err = r.engine.GetSweepScheduler().ScheduleSweeps(ctx, starts)
+	}
+	return err
 }

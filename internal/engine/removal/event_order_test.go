@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/nuvola-fleet/ledger"
+	"github.com/nuvola-fleet/ledger/internal/lab/jobtest"
 	"github.com/nuvola-fleet/ledger/table"
 	"github.com/nuvola-fleet/ledger/tuple"
 )
@@ -46,7 +47,7 @@ func (d *database) requireEventCommitOrder(start ledger.Commit, expected []strin
 func TestRestoreCommitsStreamInOrder(t *testing.T) {
 	runInDatabase(t, func(t *testing.T, d *database) {
 		expected, target := d.appendEventBatches()
-		d.requireError(orgs.DeleteParent(t.Context(), d.db, "acme"), nil)
+		d.requireError(orgs.DeleteParent(t.Context(), d.db, "acme", jobtest.WithNewID()), nil)
 		d.expectReport(int64(len(expected)), 0, 0)(d.restoreParent("acme", target, table.RestoreOptions{}))
 		d.requireEventCommitOrder(target, expected)
 	}, withSmallBatches)

@@ -11,6 +11,7 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/engine"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/format/tree"
+	"github.com/nuvola-fleet/ledger/internal/lab/jobtest"
 	"github.com/nuvola-fleet/ledger/objectstore"
 	"github.com/nuvola-fleet/ledger/table"
 )
@@ -69,7 +70,7 @@ func TestRecordThatCannotExpireStopsNoOtherRemoval(t *testing.T) {
 func TestFailingPolicySkipsNoScheduledSweep(t *testing.T) {
 	runInDatabase(t, func(t *testing.T, d *database) {
 		d.putValue("a/1", "value")
-		d.runInstance(func(db *ledger.DB) error { return db.EraseKey(t.Context(), "b") })
+		d.runInstance(func(db *ledger.DB) error { return db.EraseKey(t.Context(), "b", jobtest.WithNewID()) })
 		attempt := head.Attempt{ID: tree.TransactionID{1}, PrimaryKey: makeEmailEntryRange("secret@test").Start, BaseRevision: 1}
 		_, _, err := engine.UnwrapHandle(d.db).GetResolver().AbortAttempt(t.Context(), attempt)
 		d.requireError(errors.Join(err, admin.SetReadOnly(t.Context(), d.db, true)), nil)

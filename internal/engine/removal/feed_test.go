@@ -12,6 +12,7 @@ import (
 	"github.com/nuvola-fleet/ledger"
 	"github.com/nuvola-fleet/ledger/internal/engine"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
+	"github.com/nuvola-fleet/ledger/internal/lab/jobtest"
 	"github.com/nuvola-fleet/ledger/internal/lab/partitiontest"
 	"github.com/nuvola-fleet/ledger/internal/policy"
 	"github.com/nuvola-fleet/ledger/ledgertest"
@@ -36,7 +37,7 @@ func followKeys(ctx context.Context, db *ledger.DB, prefix string, options ledge
 func (d *database) splitAt(key string) {
 	d.t.Helper()
 	partitions := engine.UnwrapHandle(d.db).GetResolver().Partitions
-	d.requireError(partitions.SplitHead(d.t.Context(), partitiontest.LoadHead(d.t, partitions, key), []string{keyrange.UserNamespace + key}), nil)
+	d.requireError(partitions.Maintenance.SplitHead(d.t.Context(), partitiontest.LoadHead(d.t, partitions, key), []string{keyrange.UserNamespace + key}), nil)
 }
 
 func formatBatch(batch ledger.FeedBatch[ledger.Entry]) (changes []string) {
@@ -70,9 +71,9 @@ func TestFeedDropsBufferedChangesThatWereErased(t *testing.T) {
 			d.putValue("b/secret", "secret")
 			d.putValue("c", "kept")
 			time.Sleep(3 * time.Second)
-			d.requireError(d.db.EraseKey(ctx, "a"), nil)
+			d.requireError(d.db.EraseKey(ctx, "a", jobtest.WithNewID()), nil)
 			if acceptsRemovals {
-				d.requireError(d.db.EraseRange(ctx, ledger.KeyRange{Prefix: "b/"}), nil)
+				d.requireError(d.db.EraseRange(ctx, ledger.KeyRange{Prefix: "b/"}, jobtest.WithNewID()), nil)
 			}
 			<-done
 		})
@@ -134,7 +135,7 @@ func TestFailingConsumerDelaysRetentionForBoundedTime(t *testing.T) {
 	})
 }
 
-// The position of an idle partition never rises. Each run is shorter than policy.FeedProtectionInterval, or much longer.
+// Each run is shorter than policy.FeedProtectionInterval, or much longer.
 func TestIdleFeedDoesNotStopRetention(t *testing.T) {
 	for _, runTime := range []time.Duration{10 * time.Second, 10 * time.Minute} {
 		runInDatabase(t, func(t *testing.T, d *database) {

@@ -2,53 +2,57 @@ package removal
 
 import (
 	"context"
-	"strings"
+	"encoding/json"
 
+	"github.com/nuvola-fleet/ledger/internal/engine"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
+	"github.com/nuvola-fleet/ledger/internal/jobs"
 	"github.com/nuvola-fleet/ledger/internal/read"
 	"github.com/nuvola-fleet/ledger/internal/txn"
 )
 
+func init() { RegisterPlanner(jobs.KindEraseIdempotencyRecord, planIdempotencyErasure) }
+
 // EraseIdempotencyRecord erases the record of key in either format. It keeps an ordinary value at key.LegacyKey.
-func (r Remover) EraseIdempotencyRecord(ctx context.Context, key txn.IdempotencyKey) error {
-	keys := []string{key.RecordKey}
-	if strings.HasPrefix(key.RecordKey, keyrange.TableNamespace) {
-		return r.eraseRecordOfParent(ctx, key.RecordKey)
-	}
-	if key.LegacyKey == "" {
-		return r.EraseKeys(ctx, keys...)
-	}
-	keys = append(keys, read.GetDeletedLegacyKey(key.LegacyKey))
-	deletion, err := r.BeginDeletion(ctx, newKeySet(append([]string{key.LegacyKey}, keys...)))
-	if err != nil {
-		return err
-	}
-	err = r.runStep(ctx, func(ctx context.Context) error {
-		newest, isRecord, err := r.engine.GetReader().FindLegacyRecord(ctx, key.LegacyKey, r.partitions.RequireFresh())
-		// After an interrupted erasure, the version is a stub and replaced nodes still hold its value.
-		if err == nil && (isRecord || newest.Flags == head.FlagErased) {
-			keys = append(keys, key.LegacyKey)
+func EraseIdempotencyRecord(ctx context.Context, e *engine.Engine, jobID string, key txn.IdempotencyKey) (err error) {
+	request := jobs.Request{ID: jobID, Kind: jobs.KindEraseIdempotencyRecord, Scope: keyrange.NewKeySet(key.RecordKey)}
+	if key.LegacyKey != "" {
+		request.Scope = keyrange.NewKeySet(key.RecordKey, key.LegacyKey, read.GetDeletedLegacyKey(key.LegacyKey))
+		if request.Parameters, err = json.Marshal([]byte(key.LegacyKey)); err != nil {
+			return err
 		}
-		return err
-	})
-	if err != nil {
-		return err
 	}
-	return deletion.eraseKeys(ctx, keys)
+	return RunRemoval(ctx, e, request)
 }
 
-// eraseRecordOfParent erases a record that a tenant restore writes again if it finds that deleted and not yet purged.
-func (r Remover) eraseRecordOfParent(ctx context.Context, key string) error {
-	deletion, err := r.BeginDeletion(ctx, keyrange.Set{keyrange.ForKey(key)})
-	if err == nil {
-		err = deletion.eraseKeys(ctx, []string{key})
+func planIdempotencyErasure(e *engine.Engine, job jobs.Definition) Plan {
+	if job.Parameters == nil {
+		return planKeyErasure(e, job)
 	}
-	if err == nil {
-		err = r.FenceRestores(ctx)
+	selectRecords := func(ctx context.Context) (keyrange.Set, error) {
+		var legacyKey []byte
+		if err := json.Unmarshal(job.Parameters, &legacyKey); err != nil {
+			return nil, err
+		}
+		newest, isRecord, err := e.GetReader().FindLegacyRecord(ctx, string(legacyKey), e.GetReader().Partitions.RequireFresh())
+		// After an interrupted erasure, the version is a stub and replaced nodes still hold its value.
+		if isRecord || newest.Flags == head.FlagErased {
+			return job.Scope, err
+		}
+		return job.Scope.SubtractSet(keyrange.NewKeySet(string(legacyKey))), err
 	}
-	if err != nil {
-		return err
+	deleteRecords := func(batch *Batch) (err error) {
+		if batch.Keys, err = selectRecords(batch.Context); err != nil {
+			return err
+		}
+		return deleteKeys(batch)
 	}
-	return r.RequireNoCopy(ctx, keyrange.ForKey(key), deletion.GetTimestamp(), read.HasValue)
+	return Plan{job.Scope, withoutPreparation(deleteRecords), func(ctx context.Context, cutoff, endTimestamp uint64) error {
+		keys, err := selectRecords(ctx)
+		if err != nil {
+			return err
+		}
+		return planKeyErasure(e, jobs.Definition{Scope: keys}).EraseVersions(ctx, cutoff, endTimestamp)
+	}}
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/nuvola-fleet/ledger"
+	"github.com/nuvola-fleet/ledger/internal/lab/jobtest"
 	"github.com/nuvola-fleet/ledger/table"
 	"github.com/nuvola-fleet/ledger/tuple"
 )
@@ -13,7 +14,9 @@ import (
 func TestEventsThatWereImportedAfterTheirRemovalCanBePaged(t *testing.T) {
 	const eventCount = 5
 	for name, removeEvents := range map[string]func(*database){
-		"erasure": func(d *database) { d.requireError(orgs.EraseParent(d.t.Context(), d.db, "acme"), nil) },
+		"erasure": func(d *database) {
+			d.requireError(orgs.EraseParent(d.t.Context(), d.db, "acme", jobtest.WithNewID()), nil)
+		},
 		"expiry": func(d *database) {
 			time.Sleep(61 * time.Minute)
 			d.requireError(d.db.ApplyRetention(d.t.Context()), nil)
@@ -55,6 +58,8 @@ func TestListingsWithoutAfterContinueBehindImportedEvents(t *testing.T) {
 		export := d.exportParent("acme", table.ExportOptions{})
 		d.applyRetentionAfter(30 * time.Minute)
 		d.expectReport(eventCount, 0, 0)(d.importParent("acme", export, table.ImportOptions{}))
+		returned, err := events.LoadRange(t.Context(), d.db, table.Query{})
+		d.requireError(err, nil)
 		d.applyRetentionAfter(40 * time.Minute) // Only the last event expires.
 		since := time.Now().Add(-24 * time.Hour)
 		for _, query := range []table.Query{{}, {Since: since}, {Prefix: tuple.Tuple{"acme"}, Since: since}} {
@@ -72,7 +77,7 @@ func TestListingsWithoutAfterContinueBehindImportedEvents(t *testing.T) {
 			if err != nil || len(second.Records) != query.Limit || len(positions) != eventCount {
 				t.Errorf("query=%+v: the scan has %d events, and the second page %d with err=%v; expected %d and %d", query, len(positions), len(second.Records), err, eventCount, query.Limit)
 			}
-			query.After = positions[0]
+			query.After = returned[0].Position
 			_, err = events.LoadRange(t.Context(), d.db, query)
 			d.requireError(err, ledger.ErrHistoryUnavailable)
 			_, err = events.ListPage(t.Context(), d.db, query, "")
@@ -96,4 +101,43 @@ func (d *database) appendNumberedEvents(parent string, first, last int) {
 func (d *database) applyRetentionAfter(delay time.Duration) {
 	time.Sleep(delay)
 	d.requireError(d.db.ApplyRetention(d.t.Context()), nil)
+}
+
+// The export lacks event 3, which is removed before the import.
+func TestImportOfEarlierExportRefusesOnlyEarlierPositions(t *testing.T) {
+	for name, removeEvents := range map[string]func(*database){
+		"erasure": func(d *database) {
+			d.requireError(orgs.EraseParent(d.t.Context(), d.db, "acme", jobtest.WithNewID()), nil)
+		},
+		"expiry": func(d *database) { d.applyRetentionAfter(61 * time.Minute) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			runInDatabase(t, func(t *testing.T, d *database) {
+				d.requireError(events.DeclareRetention(d.db, ledger.Retention{MaxAge: time.Hour}), nil)
+				d.appendNumberedEvents("acme", 1, 2)
+				exported, err := events.LoadRange(t.Context(), d.db, table.Query{})
+				d.requireError(err, nil)
+				export := d.exportParent("acme", table.ExportOptions{})
+				d.appendNumberedEvents("acme", 3, 3)
+				removeEvents(d)
+				d.overwriteParent(export).appendNumberedEvents("acme", 4, 4)
+				var first table.Position
+				for _, reader := range []*database{importIntoNewDatabase(t, d.exportParent("acme", table.ExportOptions{})), d.copyDatabase(), d} {
+					reader.requireRefusedPositions(exported, len(exported))
+					query := table.Query{Prefix: tuple.Tuple{"acme"}, Limit: 1}
+					for index, expected := range []string{"1", "2", "4"} {
+						page, err := events.LoadRange(t.Context(), reader.db, query)
+						if err != nil || len(page) != 1 || page[0].Value != expected {
+							t.Fatalf("page=%v err=%v, expected event %s", page, err, expected)
+						}
+						if query.After = page[0].Position; index == 0 {
+							first = query.After
+						}
+					}
+				}
+				removeEvents(d)
+				d.requireError(d.listEventsAfter(first), ledger.ErrHistoryUnavailable)
+			})
+		})
+	}
 }

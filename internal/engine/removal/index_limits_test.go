@@ -12,6 +12,7 @@ import (
 	"github.com/nuvola-fleet/ledger"
 	"github.com/nuvola-fleet/ledger/admin"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
+	"github.com/nuvola-fleet/ledger/internal/lab/jobtest"
 	"github.com/nuvola-fleet/ledger/internal/lab/remnants"
 	"github.com/nuvola-fleet/ledger/table"
 )
@@ -28,13 +29,9 @@ func TestDroppedIndexLeavesNoKey(t *testing.T) {
 		for number := range 30 {
 			d.commitWrites(func(tx *ledger.Tx) { accounts.PutRecord(tx, number, number) })
 		}
-		d.requireError(accounts.DropIndex(t.Context(), d.db, "alias"), nil)
+		d.requireError(accounts.DropIndex(t.Context(), d.db, "alias", jobtest.WithNewID()), nil)
 		if found := listObjectNames(); len(found) > 0 {
 			t.Errorf("objects=%v, expected none with an entry key", found)
-		}
-		d.requireError(table.FinishDrops(t.Context(), d.db), nil)
-		if found := listObjectNames(); len(found) > 0 {
-			t.Errorf("objects=%v, expected none with an entry key after FinishDrops", found)
 		}
 	}, withSmallNodes)
 }

@@ -12,16 +12,16 @@ import (
 	"go.opentelemetry.io/otel/sdk/trace/tracetest"
 
 	"github.com/nuvola-fleet/ledger"
+	"github.com/nuvola-fleet/ledger/internal/lab/jobtest"
 	"github.com/nuvola-fleet/ledger/table"
 )
 
-// A drop that has a step left may crash, and its repetition destroys the table that such a write creates.
 func TestDropRefusesWritesUntilItsLastStep(t *testing.T) {
 	runInDatabase(t, func(t *testing.T, d *database) {
 		d.putMember(stalledMember, member{Email: "secret1@test"})
 		d.putMember(stalledMember, member{Email: "secret2@test"})
 		result := make(chan error, 1)
-		go func() { result <- members.DropTable(t.Context(), d.openInstance().DB) }()
+		go func() { result <- members.DropTable(t.Context(), d.openInstance().DB, withStalledJobID) }()
 		for hasRefused := false; ; time.Sleep(20 * time.Millisecond) {
 			_, err := d.db.RunTransaction(t.Context(), func(tx *ledger.Tx) error {
 				members.PutRecord(tx, memberKey{"acme", 2}, member{Email: "later"})
@@ -35,11 +35,8 @@ func TestDropRefusesWritesUntilItsLastStep(t *testing.T) {
 				hasRefused = true
 			}
 		}
-		if time.Sleep(time.Second); len(result) == 0 {
-			t.Error("the drop continues after a write has created the table again")
-		}
-		d.requireError(<-result, nil)
 		d.requireSecretCount(0)
+		d.requireError(errors.Join(members.DropTable(t.Context(), d.db, withStalledJobID), <-result), nil)
 		d.requireIntact(1)
 	})
 }
@@ -66,7 +63,7 @@ func TestResumedRestoreWritesNoDroppedValue(t *testing.T) {
 			var db *ledger.DB
 			db = d.OpenInstance(ledger.WithTracerProvider(sdktrace.NewTracerProvider(sdktrace.WithSpanProcessor(spanHook{tracetest.NewSpanRecorder(), func() {
 				if stepCount.Add(1) == droppingStep {
-					d.requireError(members.DropTable(t.Context(), db), nil)
+					d.requireError(members.DropTable(t.Context(), db, jobtest.WithNewID()), nil)
 				}
 			}})))).DB
 			_, restoreErr := orgs.RestoreParent(t.Context(), db, "acme", target.Timestamp, table.RestoreOptions{})

@@ -11,6 +11,7 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
 	"github.com/nuvola-fleet/ledger/internal/format/tree"
+	"github.com/nuvola-fleet/ledger/internal/lab/jobtest"
 	"github.com/nuvola-fleet/ledger/internal/lab/remnants"
 	"github.com/nuvola-fleet/ledger/internal/lab/scenario"
 	"github.com/nuvola-fleet/ledger/objectstore"
@@ -63,9 +64,9 @@ func TestDelayedPrewriteOfRemovalNamesNoErasedEntry(t *testing.T) {
 			}
 			db, connection := d.openScriptedInstance()
 			prewrite, result := connection.SuspendRequests(d.matchHeadPut(start)), make(chan error, 1)
-			go func() { result <- orgs.DeleteParent(t.Context(), db, "acme") }()
+			go func() { result <- orgs.DeleteParent(t.Context(), db, "acme", jobtest.WithNewID()) }()
 			<-prewrite.GetMatched()
-			d.requireError(accounts.EraseRecord(t.Context(), d.db, memberKey{"acme", 1}), nil)
+			d.requireError(accounts.EraseRecord(t.Context(), d.db, memberKey{"acme", 1}, jobtest.WithNewID()), nil)
 			prewrite.ReleaseRequests()
 			d.requireHeadsWithoutSecret(3 * time.Second)
 			d.requireError(<-result, nil)
@@ -82,7 +83,7 @@ func TestPrewriteThatArrivesDuringErasureIsRemoved(t *testing.T) {
 			view, err := manager.LoadHead(t.Context(), keys.Start, manager.RequireFresh())
 			d.requireError(err, nil)
 			result := make(chan error, 1)
-			go func() { result <- d.db.EraseKey(t.Context(), "a") }()
+			go func() { result <- d.db.EraseKey(t.Context(), "a", jobtest.WithNewID()) }()
 			time.Sleep(delay)
 			_, err = manager.SubmitRequest(t.Context(), view, &head.Request{
 				Kind: head.KindPrewrite, BaseRevision: view.Revision, RoutingKey: keys.Start, Span: keys,

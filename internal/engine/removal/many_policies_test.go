@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/nuvola-fleet/ledger"
+	"github.com/nuvola-fleet/ledger/internal/lab/jobtest"
 )
 
 func getTenantPrefix(index int) string { return fmt.Sprintf("org/%03d/", index) }
@@ -31,7 +32,7 @@ func TestManyPoliciesKeepHistoryOfOtherKeysReadable(t *testing.T) {
 			d.applyRetention(getTenantPrefix(2*index), shortHistory)
 		}
 		for index := range erasureCount {
-			d.requireError(d.db.EraseRange(t.Context(), ledger.KeyRange{Prefix: getTenantPrefix(2 * (policyCount + index))}), nil)
+			d.requireError(d.db.EraseRange(t.Context(), ledger.KeyRange{Prefix: getTenantPrefix(2 * (policyCount + index))}, jobtest.WithNewID()), nil)
 		}
 		for index := 0; index < tenantCount; index += 2 {
 			d.requireError(d.getReadError(getTenantPrefix(index)+"config", ledger.AsOf(first)), ledger.ErrHistoryUnavailable)

@@ -13,6 +13,7 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/engine"
 	"github.com/nuvola-fleet/ledger/internal/engine/removal"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
+	"github.com/nuvola-fleet/ledger/internal/lab/jobtest"
 	"github.com/nuvola-fleet/ledger/objectstore/faultstore"
 	"github.com/nuvola-fleet/ledger/table"
 )
@@ -54,12 +55,14 @@ func measureTables(t *testing.T, d *database) {
 	for _, org := range []string{"acme", "globex", "initech"} {
 		d.insertMembers(org, *measuredCount)
 	}
-	d.measureCall("EraseRecord", func(db *ledger.DB) error { return members.EraseRecord(ctx, db, memberKey{"acme", 1}) })
-	d.measureCall("DeleteParent", func(db *ledger.DB) error { return orgs.DeleteParent(ctx, db, "acme") })
-	d.measureCall("EraseParent", func(db *ledger.DB) error { return orgs.EraseParent(ctx, db, "globex") })
+	d.measureCall("EraseRecord", func(db *ledger.DB) error {
+		return members.EraseRecord(ctx, db, memberKey{"acme", 1}, jobtest.WithNewID())
+	})
+	d.measureCall("DeleteParent", func(db *ledger.DB) error { return orgs.DeleteParent(ctx, db, "acme", jobtest.WithNewID()) })
+	d.measureCall("EraseParent", func(db *ledger.DB) error { return orgs.EraseParent(ctx, db, "globex", jobtest.WithNewID()) })
 	d.requireIntact(*measuredCount)
-	d.measureCall("DropIndex", func(db *ledger.DB) error { return members.DropIndex(ctx, db, "email") })
-	d.measureCall("DropTable", func(db *ledger.DB) error { return members.DropTable(ctx, db) })
+	d.measureCall("DropIndex", func(db *ledger.DB) error { return members.DropIndex(ctx, db, "email", jobtest.WithNewID()) })
+	d.measureCall("DropTable", func(db *ledger.DB) error { return members.DropTable(ctx, db, jobtest.WithNewID()) })
 }
 
 func measureParents(t *testing.T, d *database) {
@@ -86,7 +89,7 @@ func measureParents(t *testing.T, d *database) {
 		return getError(orgs.RestoreParent(ctx, db, "acme", before.Timestamp, table.RestoreOptions{}))
 	}
 	d.measureCall("RestoreParent, 100 changes", restore)
-	d.requireError(orgs.DeleteParent(ctx, d.db, "acme"), nil)
+	d.requireError(orgs.DeleteParent(ctx, d.db, "acme", jobtest.WithNewID()), nil)
 	time.Sleep(10 * time.Minute)
 	d.measureCall("RestoreParent, all deleted", restore)
 	d.requireParent("acme", export.String())
@@ -106,7 +109,7 @@ func measureNeighbors(t *testing.T, d *database) {
 	time.Sleep(30 * time.Second)
 	t.Logf("longest commit without an erasure: %v", stop())
 	stop = d.startWriters("globex", writerCount)
-	d.measureCall("EraseParent beside writers", func(db *ledger.DB) error { return orgs.EraseParent(t.Context(), db, "acme") })
+	d.measureCall("EraseParent beside writers", func(db *ledger.DB) error { return orgs.EraseParent(t.Context(), db, "acme", jobtest.WithNewID()) })
 	t.Logf("longest commit beside it: %v", stop())
 	d.requireIntact(writerCount)
 }
@@ -125,7 +128,7 @@ func measureKeys(t *testing.T, d *database) {
 			tx.AddValue("d", 1)
 		})
 	}
-	d.measureCall("EraseKey", func(db *ledger.DB) error { return db.EraseKey(ctx, "d") })
+	d.measureCall("EraseKey", func(db *ledger.DB) error { return db.EraseKey(ctx, "d", jobtest.WithNewID()) })
 	d.measureCall("DeleteRange", func(db *ledger.DB) error {
 		_, err := db.RunTransaction(ctx, func(tx *ledger.Tx) error {
 			tx.DeleteRange(ledger.KeyRange{Prefix: "a/"})
@@ -133,7 +136,9 @@ func measureKeys(t *testing.T, d *database) {
 		})
 		return err
 	})
-	d.measureCall("EraseRange", func(db *ledger.DB) error { return db.EraseRange(ctx, ledger.KeyRange{Prefix: "b/"}) })
+	d.measureCall("EraseRange", func(db *ledger.DB) error {
+		return db.EraseRange(ctx, ledger.KeyRange{Prefix: "b/"}, jobtest.WithNewID())
+	})
 	for _, name := range []string{"pass that expires", "pass that trims"} {
 		time.Sleep(2 * time.Hour)
 		d.measureCall(name, func(db *ledger.DB) error {

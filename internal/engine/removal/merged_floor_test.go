@@ -16,7 +16,7 @@ func (d *database) mergeAt(key string) {
 	partitions := engine.UnwrapHandle(d.db).GetResolver().Partitions
 	upper, err := partitions.LoadHead(d.t.Context(), keyrange.UserNamespace+key, partitions.RequireFresh())
 	d.requireError(err, nil)
-	d.requireError(partitions.MergeHead(d.t.Context(), upper), nil)
+	d.requireError(partitions.Maintenance.MergeHead(d.t.Context(), upper), nil)
 }
 
 func (d *database) countChanges(prefix string, options ledger.FeedOptions) (count int, err error) {

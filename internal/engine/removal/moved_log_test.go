@@ -12,7 +12,7 @@ import (
 
 	"github.com/nuvola-fleet/ledger"
 	"github.com/nuvola-fleet/ledger/admin"
-	"github.com/nuvola-fleet/ledger/internal/lab/knownbug"
+	"github.com/nuvola-fleet/ledger/internal/lab/jobtest"
 	"github.com/nuvola-fleet/ledger/ledgertest"
 	"github.com/nuvola-fleet/ledger/objectstore/memstore"
 	"github.com/nuvola-fleet/ledger/table"
@@ -161,7 +161,7 @@ func TestResumedImportStoresNoExpiryOfErasedStream(t *testing.T) {
 				return
 			}
 			erasureCount++
-			d.requireError(events.EraseStream(t.Context(), d.db, "acme"), nil)
+			d.requireError(events.EraseStream(t.Context(), d.db, "acme", jobtest.WithNewID()), nil)
 			// The erasure also makes the snapshot of the import unreadable.
 			if err := resume(); err != nil && !errors.Is(err, ledger.ErrHistoryUnavailable) {
 				d.requireError(err, table.ErrParentChanged)
@@ -208,7 +208,7 @@ func TestImportedExpiryKeepsRefusalAfterJoinOfErasureFloor(t *testing.T) {
 		}
 		for index, stream := range streams {
 			d.commitWrites(func(tx *ledger.Tx) { logs.AppendRecord(tx, stream, "unread") })
-			if d.requireError(logs.EraseStream(t.Context(), d.db, stream), nil); index == 0 {
+			if d.requireError(logs.EraseStream(t.Context(), d.db, stream, jobtest.WithNewID()), nil); index == 0 {
 				d.expectReport(0, 0, 0)(d.importParent("acme", export, table.ImportOptions{}))
 			}
 		}
@@ -218,7 +218,6 @@ func TestImportedExpiryKeepsRefusalAfterJoinOfErasureFloor(t *testing.T) {
 
 func TestRestoreUndoesImportedExpiry(t *testing.T) {
 	runInDatabase(t, func(t *testing.T, d *database) {
-		bug := knownbug.ExpectFailure(t, "imported-expiry-refuses-consumer")
 		all, _ := d.createPartlyExpiredLog()
 		d.applyRetentionAfter(time.Hour)
 		other := d.createOtherDatabase()
@@ -231,12 +230,12 @@ func TestRestoreUndoesImportedExpiry(t *testing.T) {
 		d.expectReport(1, 2, 0)(d.restoreParent("acme", before, table.RestoreOptions{}))
 		if err := d.listEventsAfter(all[4].Position); err != nil {
 			d.requireError(err, ledger.ErrHistoryUnavailable)
-			bug.Errorf("after event 5: err=%v, expected nil", err)
+			t.Errorf("after event 5: err=%v, expected nil", err)
 		}
 	})
 }
 
-func TestMovedLogReportsRemovalsThatImportDoesNotRecord(t *testing.T) {
+func TestMovedLogReportsRemovalsOnEveryRoute(t *testing.T) {
 	for name, moveParent := range map[string]func(d *database, completeExport string) *database{
 		"export without expiries, as of an earlier release": func(d *database, _ string) *database {
 			return importIntoNewDatabase(d.t, regexp.MustCompile(`.*"expired".*\n`).ReplaceAllString(d.exportParent("acme", table.ExportOptions{}), ""))
@@ -250,20 +249,40 @@ func TestMovedLogReportsRemovalsThatImportDoesNotRecord(t *testing.T) {
 			restored := d.copyDatabase()
 			return importIntoNewDatabase(d.t, restored.exportParent("acme", table.ExportOptions{}))
 		},
+		"destination has stored the events, and the export has no expiries": func(d *database, completeExport string) *database {
+			return importIntoNewDatabase(d.t, completeExport).overwriteParent(regexp.MustCompile(`.*"expired".*\n`).ReplaceAllString(d.exportParent("acme", table.ExportOptions{}), ""))
+		},
+		"destination has stored the events, and was restored": func(d *database, completeExport string) *database {
+			return importIntoNewDatabase(d.t, completeExport).copyDatabase().overwriteParent(d.exportParent("acme", table.ExportOptions{}))
+		},
+		"destination has stored the events of an erased stream": func(d *database, completeExport string) *database {
+			d.requireError(events.EraseStream(d.t.Context(), d.db, "acme", jobtest.WithNewID()), nil)
+			d.putMember(memberKey{"acme", 1}, member{Email: "ada"})
+			return importIntoNewDatabase(d.t, completeExport).overwriteParent(d.exportParent("acme", table.ExportOptions{}))
+		},
+		"through a database that was restored before": func(d *database, _ string) *database {
+			other := d.createOtherDatabase()
+			other.putKey("other")
+			return importIntoNewDatabase(d.t, other.copyDatabase().overwriteParent(d.exportParent("acme", table.ExportOptions{})).exportParent("acme", table.ExportOptions{}))
+		},
+		"destination has erased the stream, and gets two imports": func(d *database, completeExport string) *database {
+			other := importIntoNewDatabase(d.t, completeExport)
+			d.requireError(events.EraseStream(d.t.Context(), other.db, "acme", jobtest.WithNewID()), nil)
+			return other.overwriteParent(completeExport).overwriteParent(d.exportParent("acme", table.ExportOptions{}))
+		},
 		"erased stream": func(d *database, _ string) *database {
-			d.requireError(events.EraseStream(d.t.Context(), d.db, "acme"), nil)
+			d.requireError(events.EraseStream(d.t.Context(), d.db, "acme", jobtest.WithNewID()), nil)
 			d.appendNumberedEvents("acme", 6, 6)
 			return importIntoNewDatabase(d.t, d.exportParent("acme", table.ExportOptions{}))
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			runInDatabase(t, func(t *testing.T, d *database) {
-				bug := knownbug.ExpectFailure(t, "tenant-move-hides-removal")
 				all, completeExport := d.createPartlyExpiredLog()
 				moved := moveParent(d, completeExport)
 				d.requireError(d.listEventsAfter(all[0].Position), ledger.ErrHistoryUnavailable)
 				if err := moved.listEventsAfter(all[0].Position); !errors.Is(err, ledger.ErrHistoryUnavailable) {
-					bug.Errorf("after event 1: err=%v, expected ErrHistoryUnavailable", err)
+					t.Errorf("after event 1: err=%v, expected ErrHistoryUnavailable", err)
 				}
 			})
 		})
@@ -272,7 +291,6 @@ func TestMovedLogReportsRemovalsThatImportDoesNotRecord(t *testing.T) {
 
 func TestMovedLogReportsExpiriesBeforePartialImport(t *testing.T) {
 	runInDatabase(t, func(t *testing.T, d *database) {
-		bug := knownbug.ExpectFailure(t, "tenant-move-hides-removal")
 		d.appendNumberedEvents("acme", 0, 0)
 		firstExport := d.exportParent("acme", table.ExportOptions{})
 		all, _ := d.createPartlyExpiredLog()
@@ -281,7 +299,45 @@ func TestMovedLogReportsExpiriesBeforePartialImport(t *testing.T) {
 		moved := importIntoNewDatabase(t, d.exportParent("acme", table.ExportOptions{}))
 		if err := moved.listEventsAfter(all[1].Position); !errors.Is(err, ledger.ErrHistoryUnavailable) {
 			d.requireError(err, nil)
-			bug.Errorf("after event 1: err=nil, expected ErrHistoryUnavailable")
+			t.Errorf("after event 1: err=nil, expected ErrHistoryUnavailable")
 		}
+	})
+}
+
+func (d *database) overwriteParent(export string) *database {
+	d.requireError(getError(d.importParent("acme", export, table.ImportOptions{Overwrite: true})), nil)
+	return d
+}
+
+func TestUnfinishedImportSkipsNoExpiredEvent(t *testing.T) {
+	for replyCount, isStalled := 0, true; isStalled && !t.Failed(); replyCount++ {
+		runInDatabase(t, func(t *testing.T, source *database) {
+			all, completeExport := source.createPartlyExpiredLog()
+			d, export := importIntoNewDatabase(t, completeExport), source.exportParent("acme", table.ExportOptions{})
+			resume := d.startStalledCall(func(_ context.Context, db *ledger.DB) error {
+				return getError((&database{t: t, db: db}).importParent("acme", export, table.ImportOptions{Overwrite: true}))
+			}, replyCount)
+			if isStalled = resume != nil; !isStalled {
+				return
+			}
+			rest, err := events.LoadRange(t.Context(), d.db, table.Query{Prefix: tuple.Tuple{"acme"}, After: all[0].Position})
+			if !errors.Is(err, ledger.ErrHistoryUnavailable) && (err != nil || len(rest) != len(all)-1) {
+				t.Errorf("replyCount=%d: eventCount=%d err=%v, expected all later events or ErrHistoryUnavailable", replyCount, len(rest), err)
+			}
+			d.requireError(resume(), nil)
+			d.requireRefusedPositions(all, 2)
+		})
+	}
+}
+
+func TestConsumerThatDeletesItsAppendsContinuesAfterTrim(t *testing.T) {
+	runInDatabase(t, func(t *testing.T, d *database) {
+		var lastKey string
+		for range 3 {
+			lastKey = d.commitWrites(func(tx *ledger.Tx) { tx.AppendValue("jobs/", nil) }).GetAppendKey("jobs/", 0)
+			d.commitWrites(func(tx *ledger.Tx) { tx.DeleteValue(lastKey) })
+		}
+		d.trimJobs()
+		d.requireError(getError(d.db.GetRange(t.Context(), ledger.Query{Prefix: "jobs/", After: lastKey})), nil)
 	})
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/engine"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
+	"github.com/nuvola-fleet/ledger/internal/lab/jobtest"
 	"github.com/nuvola-fleet/ledger/table"
 )
 
@@ -36,7 +37,7 @@ func TestReplayReturnsFirstCommitAfterMovesAndRestores(t *testing.T) {
 			d.requireReplay("ada", first)
 			d.requireReplay("ada\x00", second)
 		}
-		d.requireError(d.db.EraseIdempotencyRecord(d.t.Context(), ledger.WithIdempotencyKey("ada"), orgs.WithIdempotencyParent("acme")), nil)
+		d.requireError(d.db.EraseIdempotencyRecord(d.t.Context(), ledger.WithIdempotencyKey("ada"), orgs.WithIdempotencyParent("acme"), jobtest.WithNewID()), nil)
 		d.requireReplay("ada", d.inviteMember("acme", 1, "ada"))
 	})
 }

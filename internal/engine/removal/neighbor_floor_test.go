@@ -9,7 +9,7 @@ import (
 
 	"github.com/nuvola-fleet/ledger"
 	"github.com/nuvola-fleet/ledger/admin"
-	"github.com/nuvola-fleet/ledger/internal/lab/knownbug"
+	"github.com/nuvola-fleet/ledger/internal/lab/jobtest"
 	"github.com/nuvola-fleet/ledger/internal/lab/remnants"
 	"github.com/nuvola-fleet/ledger/objectstore/memstore"
 )
@@ -46,7 +46,7 @@ func TestMergeKeepsFloorFromNeighborAfterManyErasures(t *testing.T) {
 		for index := range 130 {
 			prefix := fmt.Sprintf("jobs/t%03d/", index)
 			d.putKey(prefix + "key")
-			d.requireError(d.db.EraseRange(t.Context(), ledger.KeyRange{Prefix: prefix}), nil)
+			d.requireError(d.db.EraseRange(t.Context(), ledger.KeyRange{Prefix: prefix}, jobtest.WithNewID()), nil)
 		}
 		d.trimJobs()
 		d.mergeAt("jobs/m")
@@ -54,15 +54,44 @@ func TestMergeKeepsFloorFromNeighborAfterManyErasures(t *testing.T) {
 	})
 }
 
+// followIdleKeysFor follows the idle keys from position for duration, and returns the last checkpoint.
+func (d *database) followIdleKeysFor(position ledger.Timestamp, duration time.Duration) (checkpoint ledger.Timestamp) {
+	startedAt := time.Now()
+	for batch, err := range d.db.FollowChanges(d.t.Context(), ledger.Query{Prefix: "jobs/b"}, ledger.FeedOptions{After: position}) {
+		d.requireError(err, nil)
+		if checkpoint = batch.Checkpoint; time.Since(startedAt) >= duration {
+			break
+		}
+	}
+	return checkpoint
+}
+
+func TestPassAfterMergeKeepsPageCursorOfUntrimmedKeys(t *testing.T) {
+	runInDatabase(t, func(t *testing.T, d *database) {
+		position, query := d.createIdleAndBusyPartitions(), ledger.Query{Prefix: "jobs/b", Limit: 1}
+		d.requireError(d.db.DeclareRetention("jobs/", ledger.Retention{HistoryAge: time.Hour}), nil)
+		time.Sleep(55 * time.Minute)
+		first, err := d.db.ListPage(t.Context(), query, "")
+		d.requireError(err, nil)
+		d.mergeAt("jobs/m")
+		time.Sleep(45 * time.Minute)
+		if second, err := d.db.ListPage(t.Context(), query, first.Cursor); err != nil || len(second.Entries) != 1 || second.Entries[0].Key != "jobs/b2" {
+			t.Errorf("second page=%+v err=%v, expected jobs/b2", second, err)
+		}
+		_, err = d.db.GetValue(t.Context(), "jobs/n", ledger.AsOf(position))
+		d.requireError(err, ledger.ErrHistoryUnavailable)
+	})
+}
+
+// The feed is stopped for less than the HistoryAge.
 func TestPassAfterMergeKeepsFeedOfUntrimmedKeys(t *testing.T) {
 	runInDatabase(t, func(t *testing.T, d *database) {
-		bug := knownbug.ExpectFailure(t, "pass-after-merge-ends-reader")
 		position := d.createIdleAndBusyPartitions()
+		d.requireError(d.db.DeclareRetention("jobs/", ledger.Retention{HistoryAge: time.Hour}), nil)
+		checkpoint := d.followIdleKeysFor(position, 55*time.Minute)
 		d.mergeAt("jobs/m")
-		d.trimJobs()
-		if err := d.followIdleKeys(position); err != nil {
-			bug.Errorf("FollowChanges: %v, expected 1 change", err)
-		}
+		time.Sleep(45 * time.Minute)
+		d.requireError(d.followIdleKeys(checkpoint), nil)
 		_, err := d.db.GetValue(t.Context(), "jobs/n", ledger.AsOf(position))
 		d.requireError(err, ledger.ErrHistoryUnavailable)
 	})
@@ -70,9 +99,10 @@ func TestPassAfterMergeKeepsFeedOfUntrimmedKeys(t *testing.T) {
 
 func TestImportKeepsFloorFromKeysOfOtherPartitions(t *testing.T) {
 	runInDatabase(t, func(t *testing.T, d *database) {
-		bug := knownbug.ExpectFailure(t, "import-spreads-trimmed-floor")
 		position := d.createIdleAndBusyPartitions()
-		d.trimJobs()
+		d.requireError(d.db.DeclareRetention("jobs/", ledger.Retention{HistoryAge: time.Hour}), nil)
+		position = d.followIdleKeysFor(position, 55*time.Minute)
+		time.Sleep(45 * time.Minute)
 		var export bytes.Buffer
 		_, err := admin.ExportRecords(t.Context(), d.db, &export, admin.ExportOptions{History: true})
 		d.requireError(err, nil)
@@ -85,31 +115,29 @@ func TestImportKeepsFloorFromKeysOfOtherPartitions(t *testing.T) {
 		d.requireError(err, nil)
 		defer func() { d.requireError(imported.db.Close(t.Context()), nil) }()
 		if err := imported.followIdleKeys(position); err != nil {
-			bug.Errorf("FollowChanges after the import: %v, expected 1 change", err)
+			t.Errorf("FollowChanges after the import: %v, expected 1 change", err)
 		}
 	})
 }
 
 func TestMergeKeepsFloorFromNeighborWithManyPolicies(t *testing.T) {
 	runInDatabase(t, func(t *testing.T, d *database) {
-		bug := knownbug.ExpectFailure(t, "merge-ends-current-feed")
 		position := d.createIdleAndBusyPartitions()
-		prefixes := []string{"jobs/"}
+		var prefixes []string
 		for index := range 130 {
 			prefix := fmt.Sprintf("logs%03d/", index)
 			prefixes = append(prefixes, prefix)
 			d.putKey(prefix + "key")
 			d.putKey(prefix + "key")
 		}
-		time.Sleep(2 * time.Hour)
+		d.requireError(d.db.DeclareRetention("jobs/", ledger.Retention{HistoryAge: time.Hour}), nil)
+		checkpoint := d.followIdleKeysFor(position, 2*time.Hour)
 		for _, prefix := range prefixes {
 			d.requireError(d.db.DeclareRetention(prefix, ledger.Retention{HistoryAge: time.Hour}), nil)
 		}
 		d.requireError(d.db.ApplyRetention(t.Context()), nil)
 		d.mergeAt("jobs/m")
-		if err := d.followIdleKeys(position); err != nil {
-			bug.Errorf("FollowChanges: %v, expected 1 change", err)
-		}
+		d.requireError(d.followIdleKeys(checkpoint), nil)
 	})
 }
 
@@ -121,7 +149,7 @@ func TestRangeErasureLeavesNoTrimmedKeyInMergedHead(t *testing.T) {
 		d.putKey("jobs/t/secret@test")
 		d.mergeAt("jobs/m")
 		d.trimJobs()
-		d.requireError(d.db.EraseRange(t.Context(), ledger.KeyRange{Prefix: "jobs/t/"}), nil)
+		d.requireError(d.db.EraseRange(t.Context(), ledger.KeyRange{Prefix: "jobs/t/"}, jobtest.WithNewID()), nil)
 		d.requireSecretCount(0)
 	})
 }
@@ -135,7 +163,7 @@ func TestImportedFloorHasNoErasedStartKey(t *testing.T) {
 		}
 		d.splitAt(erasedKey)
 		d.putKey("jobs/t")
-		d.requireError(d.db.EraseRange(t.Context(), ledger.KeyRange{Prefix: "jobs/s"}), nil)
+		d.requireError(d.db.EraseRange(t.Context(), ledger.KeyRange{Prefix: "jobs/s"}, jobtest.WithNewID()), nil)
 		d.trimJobs()
 		var export bytes.Buffer
 		_, err := admin.ExportRecords(t.Context(), d.db, &export, admin.ExportOptions{History: true})

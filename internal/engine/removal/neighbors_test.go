@@ -10,6 +10,7 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/engine"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
 	"github.com/nuvola-fleet/ledger/internal/format/tree"
+	"github.com/nuvola-fleet/ledger/internal/lab/jobtest"
 	"github.com/nuvola-fleet/ledger/internal/read"
 	"github.com/nuvola-fleet/ledger/table"
 	"github.com/nuvola-fleet/ledger/tuple"
@@ -20,7 +21,7 @@ func TestErasureKeepsEarlierStatesOfOtherIndexValues(t *testing.T) {
 		ctx := t.Context()
 		d.putMember(memberKey{"acme", 1}, member{Email: "ada", Team: "sales"})
 		earlier := ledger.AsOf(d.putMember(memberKey{"globex", 1}, member{Email: "bob", Team: "support"}).Timestamp)
-		d.requireError(members.EraseRecord(ctx, d.db, memberKey{"acme", 1}), nil)
+		d.requireError(members.EraseRecord(ctx, d.db, memberKey{"acme", 1}, jobtest.WithNewID()), nil)
 		for email, expected := range map[string]error{"ada": ledger.ErrHistoryUnavailable, "bob": nil} {
 			_, err := membersByEmail.LoadRecord(ctx, d.db, email, earlier)
 			d.requireError(err, expected)
@@ -41,7 +42,7 @@ func TestReaderThatAcceptsErasuresGetsStubsAndContinues(t *testing.T) {
 		d.putValue("a", "secret")
 		d.putValue("b/1", "secret")
 		snapshot := read.NewSnapshot(uint64(d.putValue("c", "kept")))
-		d.requireError(errors.Join(d.db.EraseKey(ctx, "a"), d.db.EraseRange(ctx, ledger.KeyRange{Prefix: "b/"})), nil)
+		d.requireError(errors.Join(d.db.EraseKey(ctx, "a", jobtest.WithNewID()), d.db.EraseRange(ctx, ledger.KeyRange{Prefix: "b/"}, jobtest.WithNewID())), nil)
 		reader := engine.UnwrapHandle(d.db).GetReader()
 		reader.AcceptsErasures = true
 		var entries []string

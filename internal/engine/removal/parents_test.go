@@ -14,6 +14,7 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/engine"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
+	"github.com/nuvola-fleet/ledger/internal/lab/jobtest"
 	"github.com/nuvola-fleet/ledger/internal/read"
 	"github.com/nuvola-fleet/ledger/ledgertest"
 	"github.com/nuvola-fleet/ledger/table"
@@ -178,13 +179,13 @@ func TestMalformedExportOfParentIsRefused(t *testing.T) {
 }
 
 // The parent "acme" is a prefix of "acme2" as text, and both index values of "acme2" equal its name.
-func TestLargeParentIsDeletedInOneTransactionAndCanBeRestored(t *testing.T) {
+func TestLargeParentIsDeletedInBatchesAndCanBeRestored(t *testing.T) {
 	runInDatabase(t, func(t *testing.T, d *database) {
 		const recordCount, writerCount = 300, 3
 		d.putMember(memberKey{"acme2", 1}, member{Email: "acme", Team: "acme"})
 		before := d.insertMembers("acme", recordCount)
 		export, stop := d.exportParent("acme", table.ExportOptions{}), d.startWriters("globex", writerCount)
-		d.requireError(orgs.DeleteParent(t.Context(), d.db, "acme"), nil)
+		d.requireError(orgs.DeleteParent(t.Context(), d.db, "acme", jobtest.WithNewID()), nil)
 		stop()
 		d.requireIntact(1 + writerCount)
 		deletedAt := map[ledger.Timestamp]bool{}
@@ -194,8 +195,8 @@ func TestLargeParentIsDeletedInOneTransactionAndCanBeRestored(t *testing.T) {
 				deletedAt[version.Timestamp] = true
 			}
 		}
-		if len(deletedAt) != 1 {
-			t.Fatalf("deletionTimestamps=%v, expected one", deletedAt)
+		if len(deletedAt) != 2 {
+			t.Fatalf("deletionTimestamps=%v, expected two", deletedAt)
 		}
 		d.expectReport(recordCount, 0, 0)(d.restoreParent("acme", before, table.RestoreOptions{}))
 		time.Sleep(time.Minute)
@@ -210,7 +211,7 @@ func TestPausedDeletionOfParentCoversNewIndex(t *testing.T) {
 		runInDatabase(t, func(t *testing.T, d *database) {
 			d.commitWrites(func(tx *ledger.Tx) { unindexed.PutRecord(tx, memberKey{"acme", 1}, member{}) })
 			paused, result := d.openInstance(), make(chan error, 1)
-			go func() { result <- orgs.DeleteParent(t.Context(), paused.DB, "acme") }()
+			go func() { result <- orgs.DeleteParent(t.Context(), paused.DB, "acme", jobtest.WithNewID()) }()
 			time.Sleep(delay)
 			paused.DisconnectStore()
 			isFinished = len(result) > 0
@@ -236,7 +237,7 @@ func TestParentWithoutManifestsIsExportedAndRestored(t *testing.T) {
 			}
 		})
 		d.requireParent("acme", export)
-		d.requireError(orgs.DeleteParent(t.Context(), d.db, "acme"), nil)
+		d.requireError(orgs.DeleteParent(t.Context(), d.db, "acme", jobtest.WithNewID()), nil)
 		d.expectReport(3, 0, 0)(d.restoreParent("acme", before, table.RestoreOptions{}))
 		d.requireIntact(3)
 	})

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/nuvola-fleet/ledger"
+	"github.com/nuvola-fleet/ledger/internal/lab/jobtest"
 	"github.com/nuvola-fleet/ledger/table"
 )
 
@@ -27,7 +28,7 @@ func TestRestoreWritesNoValueErasedDuringItsClosure(t *testing.T) {
 			d.commitWrites(func(tx *ledger.Tx) { names.DeleteRecord(tx, ada) })
 			erasing := declareMembers(func() {
 				if callCount++; callCount == erasingCall {
-					d.requireError(names.EraseHistory(t.Context(), d.db, ada), nil)
+					d.requireError(names.EraseHistory(t.Context(), d.db, ada, jobtest.WithNewID()), nil)
 				}
 			})
 			_, restoreErr := orgs.RestoreParent(t.Context(), d.db, "acme", before.Timestamp, table.RestoreOptions{Tables: []table.Declaration{erasing}})

@@ -105,3 +105,14 @@ func (p *Protection) Release(ctx context.Context) {
 	case <-ctx.Done():
 	}
 }
+
+// getRemnantReader returns a reader of whatever versions other removals have left.
+func (r Remover) getRemnantReader() read.Reader {
+	reader := r.engine.GetReader()
+	reader.AcceptsErasures, reader.IgnoresFloors = true, true
+	return reader
+}
+
+func newFirstValueScan(keys keyrange.Range) read.Scan {
+	return read.Scan{Keys: keys, Limit: 1, IncludesRecords: true, OmitsValues: true}
+}

@@ -7,19 +7,17 @@ package removal
 
 import (
 	"context"
-	"fmt"
 	"slices"
 
 	"golang.org/x/sync/semaphore"
 
 	"github.com/nuvola-fleet/ledger/internal/base/background"
-	"github.com/nuvola-fleet/ledger/internal/base/failure"
 	"github.com/nuvola-fleet/ledger/internal/conflict"
 	"github.com/nuvola-fleet/ledger/internal/engine"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
+	"github.com/nuvola-fleet/ledger/internal/jobs"
 	"github.com/nuvola-fleet/ledger/internal/partition"
-	"github.com/nuvola-fleet/ledger/internal/policy"
 	"github.com/nuvola-fleet/ledger/internal/registry"
 )
 
@@ -109,7 +107,7 @@ func (r Remover) runPurge(ctx context.Context, purge head.Purge) error {
 			}
 			view, code = result.View, result.Code
 		}
-		purged, err := r.waitForMaintenance(ctx, view, key, func(current *partition.View) bool { return !current.Head.HasPurge(purge.ID) })
+		purged, err := jobs.WaitForMaintenance(ctx, r.partitions, view, key, func(current *partition.View) bool { return !current.Head.HasPurge(purge.ID) })
 		last := purged
 		if err == nil && erasesKeys(purge) {
 			last, err = r.waitForOtherTasks(ctx, purged, part)
@@ -125,7 +123,7 @@ func (r Remover) runPurge(ctx context.Context, purge head.Purge) error {
 // waitForOtherTasks returns when no compaction task of purged, whose trees have lost keys, can name one of those any more.
 // The purge of an interrupted erasure lists them, and any task may have stopped at one. No later step can stop there.
 func (r Remover) waitForOtherTasks(ctx context.Context, purged *partition.View, keys keyrange.Set) (*partition.View, error) {
-	return r.waitForMaintenance(ctx, purged, keys[0].Start, func(current *partition.View) bool {
+	return jobs.WaitForMaintenance(ctx, r.partitions, purged, keys[0].Start, func(current *partition.View) bool {
 		hasPurge := slices.ContainsFunc(purged.Head.Purges, func(other head.Purge) bool {
 			return slices.ContainsFunc(other.Ranges, keys.OverlapsRange) && current.Head.HasPurge(other.ID)
 		})
@@ -147,33 +145,8 @@ func selectLowestEnd(view *partition.View, others ...*partition.View) *partition
 
 // FinishCompaction returns when view's head has finished the range deletions and purges that view lists.
 func (r Remover) FinishCompaction(ctx context.Context, view *partition.View) (*partition.View, error) {
-	return r.waitForMaintenance(ctx, view, view.Keys.Start, func(current *partition.View) bool {
+	return jobs.WaitForMaintenance(ctx, r.partitions, view, view.Keys.Start, func(current *partition.View) bool {
 		return !slices.ContainsFunc(view.Head.Purges, func(purge head.Purge) bool { return current.Head.HasPurge(purge.ID) }) &&
 			!slices.ContainsFunc(current.RangeDeletions, func(d head.RangeDeletion) bool { return d.Revision <= view.Revision })
 	})
-}
-
-// waitForMaintenance returns the first view of key's head for which isDone is true.
-func (r Remover) waitForMaintenance(ctx context.Context, view *partition.View, key string, isDone func(*partition.View) bool) (_ *partition.View, err error) {
-	const pollsPerNudge, maxPollCount = int(policy.PurgeTakeoverDelay / policy.PurgePollInterval), int(policy.PurgeStallTimeout / policy.PurgePollInterval)
-	for treeVersion, pollCount := view.TreeVersion, 1; !isDone(view); pollCount++ {
-		if view.TreeVersion != treeVersion {
-			treeVersion, pollCount = view.TreeVersion, 1
-		}
-		if pollCount > maxPollCount {
-			return nil, fmt.Errorf("%w: the compaction of head %q makes no progress; the log has the cause", failure.ErrRetryable, r.partitions.GetHeadName(view.Keys.Start))
-		}
-		if err := background.SleepFor(ctx, policy.PurgePollInterval); err != nil {
-			return nil, err
-		}
-		if pollCount%pollsPerNudge == 0 {
-			view, err = r.partitions.AdvanceClock(ctx, view, key, view.Clock+1)
-		} else {
-			view, err = r.partitions.LoadHead(ctx, key, r.partitions.RequireFresh())
-		}
-		if err != nil {
-			return nil, err
-		}
-	}
-	return view, nil
 }

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/nuvola-fleet/ledger"
+	"github.com/nuvola-fleet/ledger/internal/lab/jobtest"
 	"github.com/nuvola-fleet/ledger/table"
 )
 
@@ -24,8 +25,8 @@ func TestErasureOfHistoryDuringRestoreKeepsHolder(t *testing.T) {
 				report, err = orgs.RestoreParent(t.Context(), db, "acme", target.Timestamp, table.RestoreOptions{})
 				return err
 			}, nil, func() { time.Sleep(delay) })
-			d.requireError(members.EraseHistory(t.Context(), d.db, lastProfileKey), nil)
-			if err := resume(); !errors.Is(err, ledger.ErrKeyExists) && !errors.Is(err, ledger.ErrHistoryUnavailable) {
+			d.requireError(members.EraseHistory(t.Context(), d.db, lastProfileKey, jobtest.WithNewID()), nil)
+			if err := resume(); !errors.Is(err, table.ErrParentChanged) && !errors.Is(err, ledger.ErrKeyExists) && !errors.Is(err, ledger.ErrHistoryUnavailable) {
 				d.expectReport(profileCount, 0, 0)(report, err)
 			}
 			d.requireIntact(profileCount)

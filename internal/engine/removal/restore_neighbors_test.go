@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/nuvola-fleet/ledger"
+	"github.com/nuvola-fleet/ledger/internal/lab/jobtest"
 	"github.com/nuvola-fleet/ledger/table"
 	"github.com/nuvola-fleet/ledger/tuple"
 )
@@ -62,7 +63,7 @@ func TestRefusedRestoreAndImportAreUndone(t *testing.T) {
 			d.requireError(err, ledger.ErrKeyExists)
 			_, err = seats.LoadRecord(t.Context(), d.db, "acme")
 			d.requireError(err, nil)
-			d.requireError(seats.EraseRecord(t.Context(), d.db, "acme"), nil)
+			d.requireError(seats.EraseRecord(t.Context(), d.db, "acme", jobtest.WithNewID()), nil)
 			d.requireParent("acme", current)
 			d.requireIntact(profileCount + 1)
 		}, withSmallBatches)
@@ -97,9 +98,9 @@ func TestRestoreOfDeletedParentRestoresIdempotencyRecords(t *testing.T) {
 		d.inviteMember("acme", 1, "erased@test")
 		target := d.inviteMember("acme", 2, "restored@test")
 		d.inviteMember("acme", 3, "undone@test")
-		d.requireError(orgs.DeleteParent(t.Context(), d.db, "acme"), nil)
+		d.requireError(orgs.DeleteParent(t.Context(), d.db, "acme", jobtest.WithNewID()), nil)
 		d.deleteGroupedKeys() // The DeleteParent of earlier releases deleted the idempotency records too.
-		d.requireError(d.db.EraseIdempotencyRecord(t.Context(), ledger.WithIdempotencyKey("erased@test"), orgs.WithIdempotencyParent("acme")), nil)
+		d.requireError(d.db.EraseIdempotencyRecord(t.Context(), ledger.WithIdempotencyKey("erased@test"), orgs.WithIdempotencyParent("acme"), jobtest.WithNewID()), nil)
 		d.expectReport(5, 0, 0)(d.restoreParent("acme", target, table.RestoreOptions{}))
 		for index, email := range []string{"erased@test", "restored@test", "undone@test"} {
 			if commit := d.inviteMember("acme", index+1, email); commit.IsReplay != (index > 0) {
@@ -127,8 +128,8 @@ func TestRestorePassesCollectionsThatOtherParentsHaveLost(t *testing.T) {
 			drafts.PutRecord(tx, "globex", "draft")
 			events.AppendRecord(tx, "globex", "event")
 		})
-		d.requireError(orgs.DeleteParent(t.Context(), d.db, "acme"), nil)
-		d.requireError(drafts.DropTable(t.Context(), d.db), nil)
+		d.requireError(orgs.DeleteParent(t.Context(), d.db, "acme", jobtest.WithNewID()), nil)
+		d.requireError(drafts.DropTable(t.Context(), d.db, jobtest.WithNewID()), nil)
 		d.expectReport(1, 0, 0)(d.restoreParent("acme", target, table.RestoreOptions{DryRun: true}))
 		time.Sleep(3 * time.Hour)
 		d.expectRefusal(ledger.ErrHistoryUnavailable, `["orgs/events"]`)(d.restoreParent("acme", target, table.RestoreOptions{}))
@@ -143,7 +144,7 @@ func TestDeleteParentSparesGroupOfSameName(t *testing.T) {
 	runInDatabase(t, func(t *testing.T, d *database) {
 		d.commitWrites(func(tx *ledger.Tx) { sites.InsertRecord(tx, siteKey{"acme", "eu"}, "acme.test") })
 		d.putProfiles("email")
-		d.requireError(orgs.DeleteParent(t.Context(), d.db, "acme"), nil)
+		d.requireError(orgs.DeleteParent(t.Context(), d.db, "acme", jobtest.WithNewID()), nil)
 		_, err := sitesByDomain.LoadRecord(t.Context(), d.db, "acme.test")
 		d.requireError(err, nil)
 		_, err = table.OpenGroup(t.Context(), d.db, "orgs")
@@ -177,7 +178,7 @@ func TestExportOfParentPassesErasure(t *testing.T) {
 			}()
 			time.Sleep(delay)
 			exporter.DisconnectStore()
-			d.requireError(members.EraseRecord(t.Context(), d.db, memberKey{"acme", 1}), nil)
+			d.requireError(members.EraseRecord(t.Context(), d.db, memberKey{"acme", 1}, jobtest.WithNewID()), nil)
 			exporter.ReconnectStore()
 			d.requireError(<-result, nil)
 		})

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/nuvola-fleet/ledger"
+	"github.com/nuvola-fleet/ledger/internal/lab/jobtest"
 	"github.com/nuvola-fleet/ledger/table"
 )
 
@@ -52,7 +53,7 @@ func TestRestoreKeepsHistoryUniquenessAndErasures(t *testing.T) {
 		d.putMember(memberKey{"acme", 9}, member{Email: "secret@test"})
 		before := d.inviteMember("acme", 2, "bob@test")
 		d.inviteMember("acme", 1, "eve@test")
-		d.requireError(members.EraseRecord(t.Context(), d.db, memberKey{"acme", 9}), nil)
+		d.requireError(members.EraseRecord(t.Context(), d.db, memberKey{"acme", 9}, jobtest.WithNewID()), nil)
 		d.inviteMember("acme", 3, "cy@test")
 		d.putMember(memberKey{"globex", 1}, member{Email: "ada@test"})
 		d.expectRefusal(ledger.ErrKeyExists, "ada@test")(d.restoreParent("acme", before, table.RestoreOptions{}))
@@ -72,7 +73,7 @@ func TestRestoreKeepsHistoryUniquenessAndErasures(t *testing.T) {
 		d.expectReport(5, 0, 0)(d.restoreParent("acme", after, table.RestoreOptions{}))
 		d.requireParent("acme", export)
 
-		d.requireError(events.EraseStream(t.Context(), d.db, "acme"), nil)
+		d.requireError(events.EraseStream(t.Context(), d.db, "acme", jobtest.WithNewID()), nil)
 		d.expectRefusal(ledger.ErrHistoryUnavailable, "exclude")(d.restoreParent("acme", before, table.RestoreOptions{}))
 		d.expectReport(2, 1, 1)(d.restoreParent("acme", before, table.RestoreOptions{Exclude: []string{"orgs/events"}}))
 	})
@@ -82,9 +83,15 @@ func TestRestoreKeepsHistoryUniquenessAndErasures(t *testing.T) {
 func TestPausedRestoreWritesNoErasedValue(t *testing.T) {
 	ada := memberKey{"acme", 1}
 	for name, erase := range map[string]func(context.Context, *ledger.DB) error{
-		"history": func(ctx context.Context, db *ledger.DB) error { return members.EraseHistory(ctx, db, ada) },
-		"record":  func(ctx context.Context, db *ledger.DB) error { return members.EraseRecord(ctx, db, ada) },
-		"parent":  func(ctx context.Context, db *ledger.DB) error { return orgs.EraseParent(ctx, db, "acme") },
+		"history": func(ctx context.Context, db *ledger.DB) error {
+			return members.EraseHistory(ctx, db, ada, jobtest.WithNewID())
+		},
+		"record": func(ctx context.Context, db *ledger.DB) error {
+			return members.EraseRecord(ctx, db, ada, jobtest.WithNewID())
+		},
+		"parent": func(ctx context.Context, db *ledger.DB) error {
+			return orgs.EraseParent(ctx, db, "acme", jobtest.WithNewID())
+		},
 	} {
 		for delay, isFinished := time.Duration(0), false; !isFinished; delay += 20 * time.Millisecond {
 			runInDatabase(t, func(t *testing.T, d *database) {

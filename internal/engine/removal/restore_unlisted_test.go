@@ -9,6 +9,7 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/engine"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
+	"github.com/nuvola-fleet/ledger/internal/lab/jobtest"
 	"github.com/nuvola-fleet/ledger/internal/read"
 	"github.com/nuvola-fleet/ledger/table"
 )
@@ -45,10 +46,10 @@ func TestRecordWithoutManifestIsRefusedAfterErasureOfLaterHolder(t *testing.T) {
 					slugs.PutRecord(tx, "globex", "staging")
 				})
 				before := d.deleteManifests()
-				d.requireError(orgs.DeleteParent(t.Context(), d.db, "acme"), nil)
+				d.requireError(orgs.DeleteParent(t.Context(), d.db, "acme", jobtest.WithNewID()), nil)
 				d.expectReport(1, 0, 0)(d.restoreParent("acme", before, table.RestoreOptions{DryRun: true}))
 				d.commitWrites(func(tx *ledger.Tx) { slugs.PutRecord(tx, "trial", "production") })
-				d.requireError(orgs.EraseParent(t.Context(), d.db, "trial"), nil)
+				d.requireError(orgs.EraseParent(t.Context(), d.db, "trial", jobtest.WithNewID()), nil)
 
 				d.expectRefusal(ledger.ErrHistoryUnavailable, "has no manifest")(d.restoreParent("acme", before, table.RestoreOptions{}))
 				_, err := orgs.ExportParent(t.Context(), d.db, "acme", io.Discard, table.ExportOptions{AsOf: before.Timestamp})

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/nuvola-fleet/ledger"
+	"github.com/nuvola-fleet/ledger/internal/lab/jobtest"
 	"github.com/nuvola-fleet/ledger/table"
 )
 
@@ -28,7 +29,7 @@ func runForEachParentOperation(t *testing.T, script func(d *database, operation 
 				target := d.putProfiles("old")
 				export := d.exportParent("acme", table.ExportOptions{})
 				if d.putProfiles("new"); name == "import" {
-					d.requireError(orgs.DeleteParent(t.Context(), d.db, "acme"), nil)
+					d.requireError(orgs.DeleteParent(t.Context(), d.db, "acme", jobtest.WithNewID()), nil)
 				}
 				script(d, func(db *ledger.DB, tables []table.Declaration) (err error) {
 					if name == "restore" {
@@ -159,7 +160,7 @@ func TestParentOperationAndItsUndoKeepConcurrentCommits(t *testing.T) {
 func TestResumedParentOperationWritesNothingAfterErasure(t *testing.T) {
 	runForEachParentOperation(t, func(d *database, operation parentOperation, _ string) {
 		err := operation(d.openInstance().DB, declareMembersWithInterruptedCheck(func() {
-			d.requireError(errors.Join(operation(d.db, nil), orgs.EraseParent(d.t.Context(), d.db, "acme")), nil)
+			d.requireError(errors.Join(operation(d.db, nil), orgs.EraseParent(d.t.Context(), d.db, "acme", jobtest.WithNewID())), nil)
 		}))
 		d.requireError(err, table.ErrParentChanged)
 		d.requireIntact(0)

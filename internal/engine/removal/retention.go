@@ -11,12 +11,12 @@ import (
 	"time"
 
 	"github.com/nuvola-fleet/ledger/internal/base/failure"
+	"github.com/nuvola-fleet/ledger/internal/clock"
 	"github.com/nuvola-fleet/ledger/internal/engine"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
 	"github.com/nuvola-fleet/ledger/internal/policy"
 	"github.com/nuvola-fleet/ledger/internal/registry"
-	"github.com/nuvola-fleet/ledger/internal/storeio"
 )
 
 // MinAge is the lowest age of a policy.
@@ -169,7 +169,7 @@ func (r Remover) ApplyPolicy(ctx context.Context, policy *Policy) error {
 	if err != nil {
 		return err
 	}
-	var clocks storeio.ClockReports
+	var clocks clock.Reports
 	err = r.runStep(ctx, func(ctx context.Context) (err error) {
 		clocks, err = r.partitions.Store.LoadClockReports(ctx, r.partitions.Directory.Names)
 		return err

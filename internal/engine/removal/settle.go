@@ -11,6 +11,7 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
 	"github.com/nuvola-fleet/ledger/internal/format/tree"
+	"github.com/nuvola-fleet/ledger/internal/jobs"
 	"github.com/nuvola-fleet/ledger/internal/partition"
 	"github.com/nuvola-fleet/ledger/internal/partition/sweep"
 )
@@ -31,7 +32,7 @@ func (r Remover) settleCommits(ctx context.Context, purges []head.Purge) error {
 			searched = keyrange.Set{{}}
 		}
 	}
-	err := r.advanceClocks(ctx, keys, timestamp)
+	err := jobs.AdvanceClocks(ctx, r.engine, keys, timestamp)
 	if err != nil {
 		return err
 	}
@@ -66,7 +67,7 @@ func (r Remover) settleCommits(ctx context.Context, purges []head.Purge) error {
 			view, err = r.FinishCompaction(ctx, view)
 		}
 		if err == nil && erasesKeys && len(view.GetUncreatedLinks()) > 0 {
-			err = r.partitions.FinishSplit(ctx, view)
+			err = r.partitions.Maintenance.FinishSplit(ctx, view)
 		}
 		return view, err
 	})
@@ -84,13 +85,6 @@ func (r Remover) settleCommits(ctx context.Context, purges []head.Purge) error {
 	return r.retireFrozenHeads(ctx, &unaffectedNames)
 }
 
-// advanceClocks keeps the commits that reach keys from now on above timestamp.
-func (r Remover) advanceClocks(ctx context.Context, keys keyrange.Set, timestamp uint64) error {
-	return r.partitions.VisitHeads(ctx, keys, func(ctx context.Context, view *partition.View, part keyrange.Set) (*partition.View, error) {
-		return r.partitions.AdvanceClock(ctx, view, part[0].Start, timestamp)
-	})
-}
-
 // retireFrozenHeads drops the last states of merged heads, whose intents and rejections may hold keys of any partition.
 func (r Remover) retireFrozenHeads(ctx context.Context, skippedNames *sync.Map) error {
 	return sweep.NewSweeper(r.partitions, maxSweptObjectCount).VisitStoredHeads(ctx, func(name string) bool {
@@ -98,7 +92,7 @@ func (r Remover) retireFrozenHeads(ctx context.Context, skippedNames *sync.Map) 
 		return !isSkipped
 	}, func(ctx context.Context, stored *head.Head) (err error) {
 		if stored.Phase == head.PhaseFrozen {
-			_, err = r.partitions.RetireHead(ctx, strings.Clone(stored.Keys.Start))
+			_, err = r.partitions.Maintenance.RetireHead(ctx, strings.Clone(stored.Keys.Start))
 		}
 		return err
 	})

@@ -1,10 +1,12 @@
 package removal_test
 
 import (
+	"context"
 	"strings"
 	"testing"
 
 	"github.com/nuvola-fleet/ledger"
+	"github.com/nuvola-fleet/ledger/internal/lab/jobtest"
 	"github.com/nuvola-fleet/ledger/table"
 )
 
@@ -18,11 +20,11 @@ func TestDropSucceedsBesideSiblingDrop(t *testing.T) {
 				notes.PutRecord(tx, "acme", "secret2@test"+strings.Repeat(" ", 8<<10))
 			})
 			d.requireSecretCount(2)
-			resume := d.startStalledCall(drafts.DropTable, replyCount)
+			resume := d.startStalledCall(func(ctx context.Context, db *ledger.DB) error { return drafts.DropTable(ctx, db, jobtest.WithNewID()) }, replyCount)
 			if isStalled = resume != nil; !isStalled {
 				return
 			}
-			d.requireError(notes.DropTable(t.Context(), d.db), nil)
+			d.requireError(notes.DropTable(t.Context(), d.db, jobtest.WithNewID()), nil)
 			if err := resume(); err != nil {
 				t.Fatalf("replyCount=%d: err=%v, expected nil", replyCount, err)
 			}

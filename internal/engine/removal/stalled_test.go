@@ -16,6 +16,7 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/engine/removal"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
+	"github.com/nuvola-fleet/ledger/internal/lab/jobtest"
 	"github.com/nuvola-fleet/ledger/internal/lab/scenario"
 	"github.com/nuvola-fleet/ledger/ledgertest"
 	"github.com/nuvola-fleet/ledger/table"
@@ -27,20 +28,37 @@ var stalledMember = memberKey{"acme", 1}
 
 type removalCall func(context.Context, *ledger.DB) error
 
-var keyRemovals = map[string]removalCall{
-	"EraseKey":     func(ctx context.Context, db *ledger.DB) error { return db.EraseKey(ctx, stalledKey) },
-	"EraseHistory": func(ctx context.Context, db *ledger.DB) error { return db.EraseHistory(ctx, stalledKey) },
-	"EraseRange": func(ctx context.Context, db *ledger.DB) error {
-		return db.EraseRange(ctx, ledger.KeyRange{Prefix: "user/"})
-	},
-}
+// withStalledJobID makes a stalled call and its repetition one job.
+var withStalledJobID = ledger.WithJobID("stalled")
 
-var recordRemovals = map[string]removalCall{
-	"EraseRecord":        func(ctx context.Context, db *ledger.DB) error { return members.EraseRecord(ctx, db, stalledMember) },
-	"Table.EraseHistory": func(ctx context.Context, db *ledger.DB) error { return members.EraseHistory(ctx, db, stalledMember) },
-	"DeleteParent":       func(ctx context.Context, db *ledger.DB) error { return orgs.DeleteParent(ctx, db, "acme") },
-	"EraseParent":        func(ctx context.Context, db *ledger.DB) error { return orgs.EraseParent(ctx, db, "acme") },
-}
+// The calls of each entry are one job.
+var (
+	keyRemovals = map[string]removalCall{
+		"EraseKey": func(ctx context.Context, db *ledger.DB) error {
+			return db.EraseKey(ctx, stalledKey, ledger.WithJobID("key"))
+		},
+		"EraseHistory": func(ctx context.Context, db *ledger.DB) error {
+			return db.EraseHistory(ctx, stalledKey, ledger.WithJobID("key-history"))
+		},
+		"EraseRange": func(ctx context.Context, db *ledger.DB) error {
+			return db.EraseRange(ctx, ledger.KeyRange{Prefix: "user/"}, ledger.WithJobID("range"))
+		},
+	}
+	recordRemovals = map[string]removalCall{
+		"EraseRecord": func(ctx context.Context, db *ledger.DB) error {
+			return members.EraseRecord(ctx, db, stalledMember, ledger.WithJobID("record"))
+		},
+		"Table.EraseHistory": func(ctx context.Context, db *ledger.DB) error {
+			return members.EraseHistory(ctx, db, stalledMember, ledger.WithJobID("record-history"))
+		},
+		"DeleteParent": func(ctx context.Context, db *ledger.DB) error {
+			return orgs.DeleteParent(ctx, db, "acme", ledger.WithJobID("DeleteParent"))
+		},
+		"EraseParent": func(ctx context.Context, db *ledger.DB) error {
+			return orgs.EraseParent(ctx, db, "acme", ledger.WithJobID("EraseParent"))
+		},
+	}
+)
 
 // openScriptedInstance returns an instance whose requests the rules of its connection can suspend.
 func (d *database) openScriptedInstance(options ...ledger.Option) (*ledger.DB, *scenario.Connection) {
@@ -107,8 +125,6 @@ func TestStalledRemovalKeepsCommitsAfterItsRepetition(t *testing.T) {
 				t.Parallel()
 				stallAtEachRequest(t, call, time.Second)
 				stallAtEachRequest(t, call, 40*time.Second)
-				// With these leaves, one record has enough entries for a deletion with filters.
-				stallAtEachRequest(t, call, time.Second, func(settings *config.Config) { settings.LeafSize = 64 })
 			})
 		}
 	}
@@ -126,8 +142,7 @@ func stallAtEachRequest(t *testing.T, call removalCall, duration time.Duration, 
 			d.putKeyAndMember("later")
 			d.putKeyAndMember("latest")
 			time.Sleep(duration)
-			// Only a call that has not read its heads yet cannot tell that the values are later.
-			if err := resume(); err != nil && (!errors.Is(err, ledger.ErrConcurrentWrite) || replyCount > 1) {
+			if err := resume(); err != nil {
 				t.Fatalf("replyCount=%d: err=%v, expected nil", replyCount, err)
 			}
 			d.requireLastVersions("latest", "later")
@@ -168,7 +183,7 @@ func TestErasureCoversValueThatIsOverwrittenDuringIt(t *testing.T) {
 	}
 }
 
-func TestErasureRefusesRangeWhoseValuesHaveMoved(t *testing.T) {
+func TestErasureCoversRangeWhoseValuesHaveMoved(t *testing.T) {
 	runInDatabase(t, func(t *testing.T, d *database) {
 		d.putValue(stalledKey, "secret@test")
 		eraser := d.openInterruptedInstance(func() {
@@ -177,20 +192,20 @@ func TestErasureRefusesRangeWhoseValuesHaveMoved(t *testing.T) {
 				tx.PutValue("user/ada/contact", []byte("secret@test"))
 			})
 		})
-		d.requireError(keyRemovals["EraseRange"](t.Context(), eraser), ledger.ErrConcurrentWrite)
 		d.requireError(keyRemovals["EraseRange"](t.Context(), eraser), nil)
 		d.requireSecretCount(0)
 	})
 }
 
-func TestErasureRefusesKeyWhoseHistoryIsTrimmedDuringIt(t *testing.T) {
+func TestErasureCoversKeyWhoseHistoryIsTrimmedDuringIt(t *testing.T) {
 	runInDatabase(t, func(t *testing.T, d *database) {
 		d.putValue(stalledKey, "secret@test")
 		d.requireError(d.openInterruptedInstance(func() {
 			d.putValue(stalledKey, "secret@test")
 			time.Sleep(5 * time.Second)
 			d.applyRetention("user/", ledger.Retention{HistoryAge: time.Second})
-		}).EraseKey(t.Context(), stalledKey), ledger.ErrConcurrentWrite)
+		}).EraseKey(t.Context(), stalledKey, jobtest.WithNewID()), nil)
+		d.requireSecretCount(0)
 	})
 }
 
@@ -213,9 +228,17 @@ func TestStepWithUnknownOutcomeCommitsOnce(t *testing.T) {
 func TestRemovalReportsUnresolvedOutcome(t *testing.T) {
 	runInDatabase(t, func(t *testing.T, d *database) {
 		d.putValue(stalledKey, "earlier")
-		db, connection := d.openScriptedInstance()
-		connection.SuspendReplies(scenario.MatchAfter(func(request scenario.Request) bool { return request.Method == scenario.MethodPut }, scenario.MatchAll))
-		err := db.EraseKey(t.Context(), stalledKey)
+		var isCommitting atomic.Bool
+		db, connection := d.openScriptedInstance(func(settings *config.Config) {
+			settings.BeforeFlip = func(context.Context) error {
+				isCommitting.Store(true)
+				return nil
+			}
+		})
+		connection.SuspendReplies(scenario.MatchAfter(func(request scenario.Request) bool {
+			return request.Method == scenario.MethodPut && isCommitting.Load()
+		}, scenario.MatchAll))
+		err := db.EraseKey(t.Context(), stalledKey, jobtest.WithNewID())
 		if d.requireError(d.getReadError(stalledKey), ledger.ErrNotFound); !errors.Is(err, ledger.ErrUnknownOutcome) || errors.Is(err, ledger.ErrRetryable) {
 			t.Fatalf("err=%v, expected ErrUnknownOutcome and not ErrRetryable", err)
 		}
@@ -231,19 +254,15 @@ func (d *database) deleteGroupedKeys() {
 }
 
 func TestDeletedParentReplaysItsCalls(t *testing.T) {
-	for name, leafSize := range map[string]int{"batches": config.NewConfig().LeafSize, "filters": 64} {
-		t.Run(name, func(t *testing.T) {
-			runInDatabase(t, func(t *testing.T, d *database) {
-				first := d.inviteMember("acme", 1, "ada@test")
-				export := d.exportParent("acme", table.ExportOptions{})
-				d.inviteMember("acme", 2, "bob@test")
-				d.requireError(orgs.DeleteParent(t.Context(), d.db, "acme"), nil)
-				if second := d.inviteMember("acme", 1, "ada@test"); !second.IsReplay || second.Timestamp != first.Timestamp {
-					t.Fatalf("commit=%+v, expected a replay of %+v", second, first)
-				}
-				d.requireIntact(0)
-				d.expectReport(3, 0, 0)(d.importParent("acme", export, table.ImportOptions{}))
-			}, func(settings *config.Config) { settings.LeafSize = leafSize })
-		})
-	}
+	runInDatabase(t, func(t *testing.T, d *database) {
+		first := d.inviteMember("acme", 1, "ada@test")
+		export := d.exportParent("acme", table.ExportOptions{})
+		d.inviteMember("acme", 2, "bob@test")
+		d.requireError(orgs.DeleteParent(t.Context(), d.db, "acme", jobtest.WithNewID()), nil)
+		if second := d.inviteMember("acme", 1, "ada@test"); !second.IsReplay || second.Timestamp != first.Timestamp {
+			t.Fatalf("commit=%+v, expected a replay of %+v", second, first)
+		}
+		d.requireIntact(0)
+		d.expectReport(3, 0, 0)(d.importParent("acme", export, table.ImportOptions{}))
+	})
 }

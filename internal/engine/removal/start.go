@@ -4,10 +4,13 @@ import (
 	"context"
 	"time"
 
+	"github.com/nuvola-fleet/ledger/internal/base/atomicmax"
 	"github.com/nuvola-fleet/ledger/internal/base/background"
+	"github.com/nuvola-fleet/ledger/internal/clock"
 	"github.com/nuvola-fleet/ledger/internal/engine"
+	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
+	"github.com/nuvola-fleet/ledger/internal/partition"
 	"github.com/nuvola-fleet/ledger/internal/policy"
-	"github.com/nuvola-fleet/ledger/internal/storeio"
 )
 
 type startTimeKey struct{}
@@ -61,7 +64,7 @@ func (s Start) LoadBounds(ctx context.Context, observedTimestamp uint64) (StartB
 	if convertToTimestamp(minTime, maxTimestamp) < maxTimestamp {
 		store.ProbeStoreTime(ctx, names)
 	}
-	var reports storeio.ClockReports
+	var reports clock.Reports
 	err := s.remover.runStep(ctx, func(ctx context.Context) (err error) {
 		reports, err = store.LoadClockReports(ctx, names)
 		return err
@@ -110,4 +113,18 @@ func (s Start) WaitForStoreClock(ctx context.Context) {
 // getElapsedTime also uses the wall clock, because the monotonic clock stops while the machine is suspended.
 func (s Start) getElapsedTime() time.Duration {
 	return max(time.Since(s.startedAt), time.Since(s.startedAt.Round(0)))
+}
+
+// LoadMaxCommitTimestamp returns a timestamp at or above every acknowledged commit and history floor in keys.
+// It loads no tree node and writes nothing, so it is the first read of a call, which Start.LoadBounds times.
+func (r Remover) LoadMaxCommitTimestamp(ctx context.Context, keys keyrange.Set) (uint64, error) {
+	var maxTimestamp atomicmax.Uint64
+	err := r.runStep(ctx, func(ctx context.Context) error {
+		return r.partitions.VisitHeads(ctx, keys, func(ctx context.Context, view *partition.View, part keyrange.Set) (*partition.View, error) {
+			timestamp, err := r.engine.GetReader().FindMaxCommitTimestamp(ctx, partition.Segment{Keys: part.GetSpan(), View: view})
+			maxTimestamp.RaiseValue(timestamp)
+			return view, err
+		})
+	})
+	return maxTimestamp.GetValue(), err
 }

@@ -17,6 +17,7 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/engine"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
+	"github.com/nuvola-fleet/ledger/internal/lab/jobtest"
 	"github.com/nuvola-fleet/ledger/internal/lab/remnants"
 	"github.com/nuvola-fleet/ledger/table"
 )
@@ -54,7 +55,7 @@ func TestSplitsLeaveNoIndexValueInStartKeys(t *testing.T) {
 		if err != nil || len(starts) < 2 {
 			t.Fatalf("starts=%q err=%v, expected at least 2 partitions of email entries", starts, err)
 		}
-		d.requireError(orgs.EraseParent(t.Context(), eraser, "acme"), nil)
+		d.requireError(orgs.EraseParent(t.Context(), eraser, "acme", jobtest.WithNewID()), nil)
 		d.requireSecretCount(0)
 	}, withSmallNodes, withEarlySplits)
 }
@@ -64,7 +65,7 @@ func (d *database) splitHead(separator string) {
 	manager := engine.UnwrapHandle(d.db).GetResolver().Partitions
 	view, err := manager.LoadHead(d.t.Context(), separator, manager.RequireFresh())
 	d.requireError(err, nil)
-	d.requireError(manager.SplitHead(d.t.Context(), view, []string{separator}), nil)
+	d.requireError(manager.Maintenance.SplitHead(d.t.Context(), view, []string{separator}), nil)
 }
 
 // An owner stores the rejection of a duplicate, which names the entry. A split copies it to a head that never owns that entry.
@@ -80,7 +81,7 @@ func TestErasureRemovesRejectionsThatOtherHeadsHaveInherited(t *testing.T) {
 		})
 		d.requireError(err, ledger.ErrKeyExists)
 		d.splitHead(keyrange.ForPrefix(head.IndexEntryPrefix).End)
-		d.requireError(members.EraseRecord(t.Context(), d.db, memberKey{"acme", 1}), nil)
+		d.requireError(members.EraseRecord(t.Context(), d.db, memberKey{"acme", 1}, jobtest.WithNewID()), nil)
 		d.requireSecretCount(0)
 	}, ledger.WithStatusPlacement(ledger.DedicatedStatus))
 }
@@ -99,7 +100,7 @@ func TestErasureOfParentRemovesItsKeysFromBackfillCheckpoints(t *testing.T) {
 			if d.requireError(err, nil); len(report.ObjectNames) != expectedCount {
 				t.Fatalf("checkpoints=%v, expected %d", report.ObjectNames, expectedCount)
 			}
-			d.requireError(orgs.EraseParent(t.Context(), d.db, "acme"), nil)
+			d.requireError(orgs.EraseParent(t.Context(), d.db, "acme", jobtest.WithNewID()), nil)
 		}
 	})
 }
@@ -125,9 +126,9 @@ func TestDropOfTableRemovesItsKeysFromBackfillCheckpoints(t *testing.T) {
 			tables = append(tables, indexed)
 		}
 		requireCheckpointCount(2)
-		d.requireError(tables[0].DropTable(t.Context(), d.db), nil)
+		d.requireError(tables[0].DropTable(t.Context(), d.db, jobtest.WithNewID()), nil)
 		requireCheckpointCount(1)
-		d.requireError(errors.Join(tables[1].DropIndex(t.Context(), d.db, "team"), tables[1].DropTable(t.Context(), d.db)), nil)
+		d.requireError(errors.Join(tables[1].DropIndex(t.Context(), d.db, "team", jobtest.WithNewID()), tables[1].DropTable(t.Context(), d.db, jobtest.WithNewID())), nil)
 		report, err := remnants.SearchStore(t.Context(), d.GetStore(), regexp.MustCompile(`"last_key":"`))
 		if d.requireError(err, nil); len(report.ObjectNames) > 0 {
 			t.Errorf("checkpoints=%v, expected none", report.ObjectNames)

@@ -13,7 +13,7 @@ import (
 	"github.com/nuvola-fleet/ledger"
 	"github.com/nuvola-fleet/ledger/admin"
 	"github.com/nuvola-fleet/ledger/internal/engine/removal"
-	"github.com/nuvola-fleet/ledger/internal/lab/knownbug"
+	"github.com/nuvola-fleet/ledger/internal/lab/jobtest"
 	"github.com/nuvola-fleet/ledger/ledgertest"
 	"github.com/nuvola-fleet/ledger/objectstore/faultstore"
 	"github.com/nuvola-fleet/ledger/table"
@@ -57,7 +57,7 @@ func (d *database) openInstanceWithClockOffset(offset time.Duration) *ledger.DB 
 // requireLaterVersionsAfter checks the result of a stalled call whose repetition the values "later" and "latest" have followed.
 func (d *database) requireLaterVersionsAfter(err error) {
 	d.t.Helper()
-	if !errors.Is(err, ledger.ErrConcurrentWrite) && !errors.Is(err, table.ErrParentChanged) {
+	if !errors.Is(err, table.ErrParentChanged) {
 		d.requireError(err, nil)
 	}
 	d.requireLastVersions("latest", "later")
@@ -121,7 +121,7 @@ func TestSlowDeletionFollowsReplacedRecordBesideSlowStoreClock(t *testing.T) {
 				members.PutRecord(tx, memberKey{"acme", 1000 + index}, member{Email: fmt.Sprint("new", index)})
 			}
 		})
-		d.requireError(d.startWithClockAhead(offset, func(db *ledger.DB) error { return orgs.DeleteParent(t.Context(), db, "acme") })(), nil)
+		d.requireError(d.startWithClockAhead(offset, func(db *ledger.DB) error { return orgs.DeleteParent(t.Context(), db, "acme", jobtest.WithNewID()) })(), nil)
 		d.requireIntact(0)
 	}, withSmallBatches)
 }
@@ -131,45 +131,35 @@ func TestStalledDeletionOfParentWithIdempotencyRecordKeepsLaterCommit(t *testing
 	runInDatabase(t, func(t *testing.T, d *database) {
 		d.inviteMember("acme", 1, "ada@test")
 		time.Sleep(time.Hour)
-		stalledContext := removal.WithStartTime(t.Context(), time.Now())
-		d.requireError(orgs.DeleteParent(t.Context(), d.db, "acme"), nil)
+		d.requireError(orgs.DeleteParent(t.Context(), d.db, "acme", withStalledJobID), nil)
 		d.putKeyAndMember("later")
 		d.putKeyAndMember("latest")
-		d.requireLaterVersionsAfter(orgs.DeleteParent(stalledContext, d.openInstanceWithClockOffset(1900*time.Millisecond), "acme"))
+		d.requireLaterVersionsAfter(orgs.DeleteParent(d.t.Context(), d.openInstanceWithClockOffset(1900*time.Millisecond), "acme", withStalledJobID))
 	})
 }
 
 func TestSlowDeletionFollowsEarlierDeletionWithoutStoreTime(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		bug, d := knownbug.ExpectFailure(t, "slow-store-clock-refuses-removal"), &database{Database: ledgertest.NewDatabase(t), t: t}
+		d := &database{Database: ledgertest.NewDatabase(t), t: t}
 		d.db = d.openInstance().DB
-		deleteParent := func(db *ledger.DB) error { return orgs.DeleteParent(t.Context(), db, "acme") }
+		deleteParent := func(db *ledger.DB) error { return orgs.DeleteParent(t.Context(), db, "acme", jobtest.WithNewID()) }
 		d.requireError(deleteParent(d.db), nil)
 		d.putMember(stalledMember, member{Email: "earlier"})
 		time.Sleep(time.Hour)
-		if err := d.startWithClockAhead(0, deleteParent)(); errors.Is(err, ledger.ErrConcurrentWrite) {
-			bug.Errorf("err=%v, expected the deletion of a record that precedes the call", err)
-		} else {
-			d.requireError(err, nil)
-		}
+		d.requireError(d.startWithClockAhead(0, deleteParent)(), nil)
+		d.requireIntact(0)
 	})
 }
 
 func TestDeletionFollowsReplacementByClockAhead(t *testing.T) {
 	runInDatabase(t, func(t *testing.T, d *database) {
-		bug, operator := knownbug.ExpectFailure(t, "slow-store-clock-refuses-removal"), d.db
+		operator := d.db
 		d.db = d.openInstanceWithClockOffset(time.Second)
 		d.putMember(stalledMember, member{Email: "first"})
 		d.commitWrites(func(tx *ledger.Tx) { members.DeleteRecord(tx, stalledMember) })
 		d.putMember(stalledMember, member{Email: "second"})
-		err := orgs.DeleteParent(t.Context(), operator, "acme")
-		if errors.Is(err, ledger.ErrConcurrentWrite) {
-			bug.Errorf("err=%v, expected the deletion of a record that precedes the call", err)
-			time.Sleep(time.Second)
-			err = orgs.DeleteParent(t.Context(), operator, "acme")
-		}
-		d.requireError(err, nil)
-		_, err = members.LoadRecord(t.Context(), operator, stalledMember)
+		d.requireError(orgs.DeleteParent(t.Context(), operator, "acme", jobtest.WithNewID()), nil)
+		_, err := members.LoadRecord(t.Context(), operator, stalledMember)
 		d.requireError(err, ledger.ErrNotFound)
 	})
 }
@@ -191,7 +181,6 @@ func TestRemovalFollowsImportWithFutureTimestamp(t *testing.T) {
 	}
 }
 
-// slowRequestLatency lets one request end within policy.RemovalStartTimeout, but not two.
 const slowRequestLatency = 400 * time.Millisecond
 
 // runWithFlushedClaim passes script a restore, and a slow instance that must load a tree node to read the claim of an earlier one. The store reports no time.
@@ -250,8 +239,18 @@ func TestErasureDirectlyFollowsLoadAheadOfClock(t *testing.T) {
 		_, err := admin.ImportRecords(t.Context(), d.GetStore(), strings.NewReader(line), admin.ImportOptions{})
 		d.requireError(err, nil)
 		db := d.OpenInstance()
-		d.requireError(db.EraseKey(t.Context(), "loaded"), nil)
+		d.requireError(db.EraseKey(t.Context(), "loaded", jobtest.WithNewID()), nil)
 		_, err = db.GetValue(t.Context(), "loaded")
 		d.requireError(err, ledger.ErrNotFound)
+	})
+}
+
+func TestErasureOfAbsentRecordKeepsLaterCommitWithoutStoreTime(t *testing.T) {
+	runWithoutStoreTime(t, func(t *testing.T, d *database) {
+		call, stalled := recordRemovals["EraseRecord"], d.openInstanceWithClockOffset(time.Minute)
+		d.requireError(call(t.Context(), d.db), nil)
+		d.putKeyAndMember("later")
+		d.requireError(call(t.Context(), stalled), nil)
+		d.requireLastVersions("later")
 	})
 }

@@ -45,7 +45,7 @@ func (d *database) stallCallsWithClockAhead(offset time.Duration) {
 			_, err := orgs.ImportParent(ctx, db, "acme", strings.NewReader(export), table.ImportOptions{Overwrite: true})
 			return err
 		}},
-		{"DeleteParent", ledger.ErrConcurrentWrite, func(db *ledger.DB) error { return orgs.DeleteParent(ctx, db, "acme") }},
+		{"DeleteParent", nil, func(db *ledger.DB) error { return orgs.DeleteParent(ctx, db, "acme", withStalledJobID) }},
 	} {
 		d.putMember(stalledMember, member{Email: "earlier"})
 		resume := d.startWithClockAhead(offset, test.call)
@@ -79,16 +79,16 @@ func TestStalledFirstReadKeepsLaterCommitWithoutStoreTime(t *testing.T) {
 	})
 }
 
-func TestDeletionKeepsCommitAfterRepetitionWithinStartTimeout(t *testing.T) {
+func TestDeletionKeepsCommitAfterImmediateRepetition(t *testing.T) {
 	runInDatabase(t, func(t *testing.T, d *database) {
 		result := make(chan error, 1)
 		d.db = d.OpenInstance().DB // It has no latency.
 		d.putMember(stalledMember, member{Email: "earlier"})
 		stalled, connection := d.openScriptedInstance()
 		rule := connection.SuspendRequests(scenario.MatchAll)
-		go func() { result <- orgs.DeleteParent(t.Context(), stalled, "acme") }()
+		go func() { result <- orgs.DeleteParent(t.Context(), stalled, "acme", withStalledJobID) }()
 		<-rule.GetMatched()
-		d.requireError(orgs.DeleteParent(t.Context(), d.db, "acme"), nil)
+		d.requireError(orgs.DeleteParent(t.Context(), d.db, "acme", withStalledJobID), nil)
 		d.putMember(stalledMember, member{Email: "later"})
 		rule.ReleaseRequests()
 		deletionErr := <-result
@@ -123,7 +123,7 @@ func TestErasureOfEmptyParentSupersedesImportDuringItsCheck(t *testing.T) {
 		d := source.createOtherDatabase()
 		d.putMember(memberKey{"globex", 1}, member{Email: "other"})
 		_, err := d.importParent("acme", source.exportParent("acme", table.ExportOptions{}), table.ImportOptions{
-			Tables: declareMembersWithInterruptedCheck(func() { d.requireError(orgs.EraseParent(t.Context(), d.db, "acme"), nil) }),
+			Tables: declareMembersWithInterruptedCheck(func() { d.requireError(orgs.EraseParent(t.Context(), d.db, "acme", withStalledJobID), nil) }),
 		})
 		d.requireIntact(1)
 		d.requireError(err, table.ErrParentChanged)
@@ -159,15 +159,13 @@ func TestStalledDeletionOnSlowInstanceKeepsLaterCommit(t *testing.T) {
 			d.requireError(err, nil)
 		}
 		slow.DisconnectStore()
-		go func() { result <- orgs.DeleteParent(t.Context(), slow.DB, "acme") }()
-		d.requireError(orgs.DeleteParent(t.Context(), d.db, "acme"), nil)
+		go func() { result <- orgs.DeleteParent(t.Context(), slow.DB, "acme", withStalledJobID) }()
+		d.requireError(orgs.DeleteParent(t.Context(), d.db, "acme", withStalledJobID), nil)
 		d.putKeyAndMember("later")
 		slow.ReconnectStore()
 		err := <-result
 		d.requireLastVersions("later")
-		if !errors.Is(err, ledger.ErrConcurrentWrite) || errors.Is(err, ledger.ErrRetryable) {
-			t.Errorf("err=%v, expected ErrConcurrentWrite and not ErrRetryable", err)
-		}
+		d.requireError(err, nil)
 	})
 }
 
@@ -179,7 +177,7 @@ func TestSlowDeletionFollowsEarlierCommitBesideSlowStoreClock(t *testing.T) {
 		writer.SetClockOffset(offset)
 		d.db = writer.DB
 		d.putMember(stalledMember, member{Email: "earlier"})
-		err := d.startWithClockAhead(offset, func(db *ledger.DB) error { return orgs.DeleteParent(t.Context(), db, "acme") })()
+		err := d.startWithClockAhead(offset, func(db *ledger.DB) error { return orgs.DeleteParent(t.Context(), db, "acme", withStalledJobID) })()
 		d.requireError(err, nil)
 		d.requireIntact(0)
 	})

@@ -2,7 +2,6 @@ package removal_test
 
 import (
 	"context"
-	"errors"
 	"io"
 	"maps"
 	"strings"
@@ -52,9 +51,7 @@ func TestCallStalledInTracerKeepsCommitsAfterItsRepetition(t *testing.T) {
 					d.putKeyAndMember("later")
 					d.putKeyAndMember("latest")
 				}), d.OpenInstance(ledger.WithTracerProvider(interruptingTracerProvider{})).DB)
-				if d.requireLastVersions("latest", "later"); !errors.Is(err, table.ErrParentChanged) {
-					d.requireError(err, ledger.ErrConcurrentWrite)
-				}
+				d.requireLaterVersionsAfter(err)
 			})
 		})
 	}

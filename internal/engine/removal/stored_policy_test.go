@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/nuvola-fleet/ledger"
+	"github.com/nuvola-fleet/ledger/internal/lab/jobtest"
 	"github.com/nuvola-fleet/ledger/table"
 )
 
@@ -111,7 +112,7 @@ func TestUnsetPrefixOrBoundRemovesNothing(t *testing.T) {
 		d.putValue("m", "value")
 		d.requireError(d.db.DeclareRetention("", ledger.Retention{MaxAge: time.Second}), ledger.ErrInvalidArgument)
 		for _, keys := range []ledger.KeyRange{{}, {Start: "a"}, {End: "z"}} {
-			d.requireError(d.db.EraseRange(t.Context(), keys), ledger.ErrInvalidArgument)
+			d.requireError(d.db.EraseRange(t.Context(), keys, jobtest.WithNewID()), ledger.ErrInvalidArgument)
 			_, err := d.db.RunTransaction(t.Context(), func(tx *ledger.Tx) error {
 				tx.DeleteRange(keys)
 				return nil
@@ -119,7 +120,7 @@ func TestUnsetPrefixOrBoundRemovesNothing(t *testing.T) {
 			d.requireError(err, ledger.ErrInvalidArgument)
 		}
 		d.requireError(d.getReadError("m"), nil)
-		d.requireError(d.db.EraseRange(t.Context(), ledger.KeyRange{Start: "\x00"}), nil)
+		d.requireError(d.db.EraseRange(t.Context(), ledger.KeyRange{Start: "\x00"}, jobtest.WithNewID()), nil)
 		d.requireError(d.getReadError("m"), ledger.ErrNotFound)
 	})
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/nuvola-fleet/ledger"
 	"github.com/nuvola-fleet/ledger/internal/engine"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
+	"github.com/nuvola-fleet/ledger/internal/lab/jobtest"
 	"github.com/nuvola-fleet/ledger/internal/transfer"
 	"github.com/nuvola-fleet/ledger/table"
 	"github.com/nuvola-fleet/ledger/tuple"
@@ -23,7 +24,7 @@ func TestErasureOfStreamSucceedsAfterRestoreInOtherPartition(t *testing.T) {
 		time.Sleep(time.Minute)
 		d.putMember(stalledMember, member{Email: "undone"})
 		d.expectReport(0, 1, 0)(d.restoreParent("acme", target, table.RestoreOptions{}))
-		d.requireError(events.EraseStream(t.Context(), d.db, "acme"), nil)
+		d.requireError(events.EraseStream(t.Context(), d.db, "acme", jobtest.WithNewID()), nil)
 		d.requireSecretCount(0)
 	})
 }
@@ -53,7 +54,7 @@ func TestResumedUndoKeepsUnclaimedRepetitionAfterErasureOfStream(t *testing.T) {
 			d.commitWrites(func(tx *ledger.Tx) { members.DeleteRecord(tx, duplicateKey) })
 			d.commitWrites(func(tx *ledger.Tx) { engine.UnwrapHandle(tx).GetTransaction().AddWrite(transfer.NewWrite(&event)) })
 			d.repeatWithoutClaim()
-			d.requireError(events.EraseStream(t.Context(), d.db, "acme"), nil)
+			d.requireError(events.EraseStream(t.Context(), d.db, "acme", jobtest.WithNewID()), nil)
 			err := resume()
 			if memberCount := d.countMembers(d.db); err == nil || memberCount != profileCount {
 				t.Errorf("delay=%v: memberCount=%d err=%v, expected %d and an error", delay, memberCount, err, profileCount)

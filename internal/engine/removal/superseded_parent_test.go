@@ -4,13 +4,14 @@ import (
 	"testing"
 	"time"
 
+	"github.com/nuvola-fleet/ledger/internal/lab/jobtest"
 	"github.com/nuvola-fleet/ledger/table"
 )
 
 func TestDeleteParentSupersedesPausedParentOperation(t *testing.T) {
 	runForEachParentOperation(t, func(d *database, operation parentOperation, _ string) {
 		resume, _ := d.startAndPauseAtLastBatch(operation, func() {}, 0)
-		d.requireError(orgs.DeleteParent(d.t.Context(), d.db, "acme"), nil)
+		d.requireError(orgs.DeleteParent(d.t.Context(), d.db, "acme", jobtest.WithNewID()), nil)
 		err := resume()
 		d.requireIntact(0)
 		d.requireError(err, table.ErrParentChanged)
@@ -20,7 +21,7 @@ func TestDeleteParentSupersedesPausedParentOperation(t *testing.T) {
 // For the import without Overwrite, the deletion finds no record.
 func TestDeleteParentSupersedesParentOperationDuringItsCheck(t *testing.T) {
 	runForEachParentOperation(t, func(d *database, operation parentOperation, _ string) {
-		err := operation(d.openInstance().DB, declareMembersWithInterruptedCheck(func() { d.requireError(orgs.DeleteParent(d.t.Context(), d.db, "acme"), nil) }))
+		err := operation(d.openInstance().DB, declareMembersWithInterruptedCheck(func() { d.requireError(orgs.DeleteParent(d.t.Context(), d.db, "acme", jobtest.WithNewID()), nil) }))
 		d.requireIntact(0)
 		d.requireError(err, table.ErrParentChanged)
 	})

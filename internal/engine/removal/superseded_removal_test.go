@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"github.com/nuvola-fleet/ledger"
-	"github.com/nuvola-fleet/ledger/internal/lab/knownbug"
+	"github.com/nuvola-fleet/ledger/internal/lab/jobtest"
 	"github.com/nuvola-fleet/ledger/table"
 )
 
@@ -59,42 +59,37 @@ func pauseAtEachBatch(t *testing.T, call removalCall, script func(d *database, t
 	}
 }
 
+// The import or restore finishes the removal first. After an erasure, that leaves nothing to restore.
 func TestResumedRemovalKeepsRestoredParent(t *testing.T) {
 	for _, name := range []string{"DeleteParent", "EraseParent"} {
 		for _, isImport := range []bool{false, true} {
 			t.Run(fmt.Sprintf("%s/isImport=%t", name, isImport), func(t *testing.T) {
 				t.Parallel()
 				pauseAtEachBatch(t, recordRemovals[name], func(d *database, target ledger.Commit, export string, resume func() error) {
-					var err error
-					if isImport {
-						_, err = d.importParent("acme", export, table.ImportOptions{Overwrite: true})
-					} else {
-						_, err = d.restoreParent("acme", target, table.RestoreOptions{})
+					writeParent := func() (err error) {
+						if isImport {
+							_, err = d.importParent("acme", export, table.ImportOptions{Overwrite: true})
+						} else {
+							_, err = d.restoreParent("acme", target, table.RestoreOptions{})
+						}
+						return err
 					}
-					d.requireError(err, nil)
+					err := writeParent()
+					if name == "EraseParent" && errors.Is(err, table.ErrParentChanged) { // The erasure has ended after the start of that call.
+						err = writeParent()
+					}
+					restoredCount, expectedErr := profileCount, error(nil)
+					if name == "EraseParent" && !isImport {
+						restoredCount, expectedErr = 0, ledger.ErrHistoryUnavailable
+					}
+					d.requireError(err, expectedErr)
 					d.putMember(memberKey{"acme", profileCount}, member{Email: "later"})
-					err = resume()
-					d.requireIntact(profileCount + 1)
-					d.requireError(err, ledger.ErrConcurrentWrite)
-					d.requireError(recordRemovals[name](d.t.Context(), d.db), nil)
-					d.requireIntact(0)
+					d.requireError(errors.Join(resume(), recordRemovals[name](d.t.Context(), d.db)), nil)
+					d.requireIntact(restoredCount + 1)
 				})
 			})
 		}
 	}
-}
-
-// The deletion has deleted nothing and the restore writes no record, so only the acquisition of the claim can stop the deletion.
-func TestResumedDeletionKeepsParentAfterRestoreWithoutChange(t *testing.T) {
-	runInDatabase(t, func(t *testing.T, d *database) {
-		target := d.putWideMembers()
-		resume, _ := d.startAndDisconnect(func(db *ledger.DB, _ []table.Declaration) error {
-			return orgs.DeleteParent(t.Context(), db, "acme")
-		}, nil, func() { time.Sleep(400 * time.Millisecond) })
-		d.expectReport(0, 0, 0)(d.restoreParent("acme", target, table.RestoreOptions{}))
-		d.requireError(resume(), ledger.ErrConcurrentWrite)
-		d.requireIntact(profileCount)
-	})
 }
 
 // Nothing is paused, so the restore starts beside the transactions of the deletion.
@@ -102,165 +97,54 @@ func TestConcurrentDeletionAndRestoreLeaveWholeParent(t *testing.T) {
 	restoreCount := 0
 	for delay := time.Duration(0); delay < 3*time.Second && !t.Failed(); delay += 150 * time.Millisecond {
 		runInDatabase(t, func(t *testing.T, d *database) {
-			target, result := d.putWideMembers(), make(chan error, 1)
-			go func() { result <- orgs.DeleteParent(t.Context(), d.openInstance().DB, "acme") }()
+			target, result, restorer := d.putWideMembers(), make(chan error, 1), d.OpenInstance().DB
+			go func() { result <- recordRemovals["DeleteParent"](t.Context(), d.openInstance().DB) }()
 			time.Sleep(delay)
-			_, restoreErr := orgs.RestoreParent(t.Context(), d.OpenInstance().DB, "acme", target.Timestamp, table.RestoreOptions{})
-			switch deletionErr := <-result; {
+			initialCount := d.countMembers(restorer)
+			restoreErr := d.restoreThrough(restorer, target, nil)
+			switch d.requireError(<-result, nil); {
 			case restoreErr != nil:
 				d.requireError(restoreErr, table.ErrParentChanged)
-				d.requireError(deletionErr, nil)
 				d.requireIntact(0)
-			case deletionErr != nil:
-				restoreCount++
-				d.requireError(deletionErr, ledger.ErrConcurrentWrite)
-				d.requireIntact(profileCount)
-			case d.countMembers(d.db) > 0:
+			case initialCount < profileCount || d.countMembers(d.db) > 0:
+				restoreCount += min(initialCount%profileCount, 1)
 				d.requireIntact(profileCount)
 			}
 		}, withSmallBatches)
 	}
 	if restoreCount == 0 {
-		t.Error("restoreCount=0, expected a restore that stops the deletion")
+		t.Error("restoreCount=0, expected a restore between two batches of the deletion")
 	}
-}
-
-// restoreWithoutClaim has the transactions of a restore by an earlier release.
-func (d *database) restoreWithoutClaim() { d.putOldMembers(d.findDeletedMembers()) }
-
-func (d *database) findDeletedMembers() (ids []int) {
-	for id := range profileCount {
-		if _, err := members.LoadRecord(d.t.Context(), d.db, memberKey{"acme", id}); errors.Is(err, ledger.ErrNotFound) {
-			ids = append(ids, id)
-		}
-	}
-	return ids
-}
-
-func (d *database) putOldMembers(ids []int) {
-	for _, id := range ids {
-		d.putMember(memberKey{"acme", id}, member{Email: fmt.Sprint("old", id)})
-	}
-}
-
-func TestResumedDeletionReportsUnclaimedRestore(t *testing.T) {
-	pauseAtEachBatch(t, recordRemovals["DeleteParent"], func(d *database, _ ledger.Commit, _ string, resume func() error) {
-		d.restoreWithoutClaim()
-		d.requireError(resume(), ledger.ErrConcurrentWrite)
-	})
-}
-
-func TestResumedDeletionKeepsRecordsOfUnclaimedRestore(t *testing.T) {
-	for _, name := range []string{"DeleteParent", "EraseParent"} {
-		t.Run(name, func(t *testing.T) {
-			pauseAtEachBatch(t, recordRemovals[name], func(d *database, _ ledger.Commit, _ string, resume func() error) {
-				d.restoreWithoutClaim()
-				err := resume()
-				d.requireIntact(profileCount)
-				d.requireError(err, ledger.ErrConcurrentWrite)
-				d.requireError(recordRemovals[name](d.t.Context(), d.db), nil)
-				d.requireIntact(0)
-			})
-		})
-	}
-}
-
-// The restore selects its writes before the last transactions of the deletion, and commits them afterwards.
-func TestDeletionKeepsRecordsOfRunningUnclaimedRestore(t *testing.T) {
-	bug := knownbug.ExpectFailure(t, "deletion-continues-after-restore")
-	pauseAtEachBatch(t, recordRemovals["DeleteParent"], func(d *database, _ ledger.Commit, _ string, resume func() error) {
-		ids := d.findDeletedMembers()
-		err := resume()
-		d.putOldMembers(ids)
-		if memberCount := d.countMembers(d.db); memberCount != profileCount {
-			bug.Errorf("memberCount=%d err=%v, expected %d", memberCount, err, profileCount)
-		}
-	})
-}
-
-// importDuringRemoval pauses call before its first commit, and extends the wide members from initialCount to totalCount without a claim.
-func (d *database) importDuringRemoval(call removalCall, initialCount, totalCount int) error {
-	putMembers := func(start, end int) {
-		for id := start; id < end; id++ {
-			d.putMember(memberKey{"acme", id}, member{Email: fmt.Sprint("old", id), Team: strings.Repeat(".", 900)})
-		}
-	}
-	putMembers(0, initialCount)
-	resume, _ := d.startAndDisconnect(func(db *ledger.DB, _ []table.Declaration) error { return call(d.t.Context(), db) }, nil, func() { time.Sleep(400 * time.Millisecond) })
-	d.db = d.OpenInstance().DB // Its requests take no time, so no step of the removal times out.
-	time.Sleep(time.Second)
-	putMembers(initialCount, totalCount)
-	return resume()
-}
-
-func TestResumedRemovalDeletesAllOrNoneOfUnclaimedImport(t *testing.T) {
-	for _, name := range []string{"DeleteParent", "EraseParent"} {
-		for totalCount := 4; totalCount <= profileCount; totalCount += 8 {
-			t.Run(fmt.Sprintf("%s/totalCount=%d", name, totalCount), func(t *testing.T) {
-				runInDatabase(t, func(t *testing.T, d *database) {
-					if err := d.importDuringRemoval(recordRemovals[name], 3, totalCount); err != nil {
-						d.requireError(err, ledger.ErrConcurrentWrite)
-						d.requireIntact(totalCount)
-						d.requireError(recordRemovals[name](t.Context(), d.db), nil)
-					}
-					d.requireIntact(0)
-				}, withSmallBatches)
-			})
-		}
-	}
-}
-
-// Several batches precede the imported records.
-func TestResumedDeletionOfLargeParentDeletesAllOrNoneOfUnclaimedImport(t *testing.T) {
-	runInDatabase(t, func(t *testing.T, d *database) {
-		err := d.importDuringRemoval(recordRemovals["DeleteParent"], profileCount, 2*profileCount)
-		d.requireIntact(2 * profileCount)
-		d.requireError(err, ledger.ErrConcurrentWrite)
-		d.requireError(orgs.DeleteParent(t.Context(), d.db, "acme"), nil)
-		d.requireIntact(0)
-	}, withSmallBatches)
 }
 
 // The events take five transactions of an erasure.
-func TestResumedErasureOfStreamKeepsRestoredEvents(t *testing.T) {
+func TestRestoreFinishesPausedErasureOfStream(t *testing.T) {
 	const eventCount, eventSize = 72, 500 << 10
-	for _, isPartial := range []bool{false, true} {
-		t.Run(fmt.Sprintf("isPartial=%t", isPartial), func(t *testing.T) {
-			runInDatabase(t, func(t *testing.T, d *database) {
-				var target ledger.Commit
-				for index := range eventCount {
-					target = d.commitWrites(func(tx *ledger.Tx) { events.AppendRecord(tx, "acme", strings.Repeat(".", min(index, 1)*eventSize)) })
-				}
-				observer := d.OpenInstance().DB // Its requests take no time.
-				loadEvents := func(limit int) []table.Record[string, string] {
-					listed, err := events.LoadRange(t.Context(), observer, table.Query{Limit: limit})
-					d.requireError(err, nil)
-					return listed
-				}
-				eraseStream := func(db *ledger.DB, _ []table.Declaration) error { return events.EraseStream(t.Context(), db, "acme") }
-				resume, _ := d.startAndDisconnect(eraseStream, nil, func() {
-					time.Sleep(400 * time.Millisecond) // The erasure has read its start timestamp, and has deleted nothing.
-					for isPartial && loadEvents(1)[0].Value == "" {
-						time.Sleep(10 * time.Millisecond)
-					}
-				})
-				report, err := d.restoreParent("acme", target, table.RestoreOptions{})
-				if d.requireError(err, nil); isPartial != (report.WrittenCount > 0) || report.WrittenCount == eventCount {
-					t.Fatalf("report=%+v, expected a part of the events if isPartial, and otherwise none", report)
-				}
-				d.commitWrites(func(tx *ledger.Tx) { events.AppendRecord(tx, "acme", "later") })
-				err = resume()
-				if listedCount := len(loadEvents(0)); listedCount != eventCount+1 {
-					t.Fatalf("listedCount=%d err=%v, expected %d", listedCount, err, eventCount+1)
-				}
-				d.requireError(err, ledger.ErrConcurrentWrite)
-				d.requireError(eraseStream(d.db, nil), nil)
-				if listedCount := len(loadEvents(0)); listedCount != 0 {
-					t.Fatalf("listedCount=%d, expected 0 after the repetition", listedCount)
-				}
-			})
+	runInDatabase(t, func(t *testing.T, d *database) {
+		var target ledger.Commit
+		for index := range eventCount {
+			target = d.commitWrites(func(tx *ledger.Tx) { events.AppendRecord(tx, "acme", strings.Repeat(".", min(index, 1)*eventSize)) })
+		}
+		observer := d.OpenInstance().DB // Its requests take no time.
+		loadEvents := func(limit int) []table.Record[string, string] {
+			listed, err := events.LoadRange(t.Context(), observer, table.Query{Limit: limit})
+			d.requireError(err, nil)
+			return listed
+		}
+		resume := d.pauseAfterStart(func(ctx context.Context, db *ledger.DB) error {
+			return events.EraseStream(ctx, db, "acme", withStalledJobID)
 		})
-	}
+		if first := loadEvents(1); len(first) == 0 || first[0].Value == "" {
+			t.Fatal("expected a pause between two batches")
+		}
+		_, err := d.restoreParent("acme", target, table.RestoreOptions{})
+		d.requireError(err, ledger.ErrHistoryUnavailable)
+		d.commitWrites(func(tx *ledger.Tx) { events.AppendRecord(tx, "acme", "later") })
+		d.requireError(resume(), nil)
+		if listed := loadEvents(0); len(listed) != 1 || listed[0].Value != "later" {
+			t.Fatalf("listedCount=%d, expected only the later event", len(listed))
+		}
+	})
 }
 
 func TestConcurrentRemovalsOfParentSucceed(t *testing.T) {
@@ -268,9 +152,9 @@ func TestConcurrentRemovalsOfParentSucceed(t *testing.T) {
 		runInDatabase(t, func(t *testing.T, d *database) {
 			target, result := d.putWideMembers(), make(chan error, 1)
 			d.expectReport(0, 0, 0)(d.restoreParent("acme", target, table.RestoreOptions{}))
-			go func() { result <- orgs.EraseParent(t.Context(), d.openInstance().DB, "acme") }()
+			go func() { result <- orgs.EraseParent(t.Context(), d.openInstance().DB, "acme", jobtest.WithNewID()) }()
 			time.Sleep(delay)
-			d.requireError(errors.Join(orgs.DeleteParent(t.Context(), d.db, "acme"), <-result), nil)
+			d.requireError(errors.Join(orgs.DeleteParent(t.Context(), d.db, "acme", jobtest.WithNewID()), <-result), nil)
 			d.requireIntact(0)
 		}, withSmallBatches)
 	}
@@ -288,7 +172,7 @@ func TestStalledErasureOfHistoryKeepsValueDeletedAfterItsRepetition(t *testing.T
 					d.requireError(call(t.Context(), d.db), nil)
 					if isRangeDeletion {
 						d.commitWrites(func(tx *ledger.Tx) { tx.DeleteRange(ledger.KeyRange{Prefix: "user/"}) })
-						d.requireError(orgs.DeleteParent(t.Context(), d.db, "acme"), nil)
+						d.requireError(orgs.DeleteParent(t.Context(), d.db, "acme", jobtest.WithNewID()), nil)
 					} else {
 						d.commitWrites(func(tx *ledger.Tx) {
 							tx.DeleteValue(stalledKey)
@@ -297,7 +181,7 @@ func TestStalledErasureOfHistoryKeepsValueDeletedAfterItsRepetition(t *testing.T
 					}
 					err := resume()
 					d.requireLastVersions("", "kept")
-					d.requireError(err, ledger.ErrConcurrentWrite)
+					d.requireError(err, nil)
 				})
 			})
 		}

@@ -18,6 +18,7 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/base/config"
 	"github.com/nuvola-fleet/ledger/internal/engine"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
+	"github.com/nuvola-fleet/ledger/internal/lab/jobtest"
 	_ "github.com/nuvola-fleet/ledger/internal/lab/racetest"
 	"github.com/nuvola-fleet/ledger/internal/lab/remnants"
 	"github.com/nuvola-fleet/ledger/ledgertest"
@@ -188,13 +189,13 @@ func eraseUnderLoad(t *testing.T, d *database) {
 	}
 	d.requireSecretCount(16)
 	eraser := d.openInstance().DB
-	d.requireError(orgs.EraseParent(ctx, eraser, "acme2"), nil)
+	d.requireError(orgs.EraseParent(ctx, eraser, "acme2", jobtest.WithNewID()), nil)
 	d.requireSecretCount(5)
-	d.requireError(members.EraseHistory(ctx, eraser, ada), nil)
+	d.requireError(members.EraseHistory(ctx, eraser, ada, jobtest.WithNewID()), nil)
 	d.requireSecretCount(2)
 	_, err := membersByEmail.LoadRecord(ctx, d.db, "secret4@test")
 	d.requireError(err, nil)
-	d.requireError(members.EraseRecord(ctx, eraser, ada), nil)
+	d.requireError(members.EraseRecord(ctx, eraser, ada, jobtest.WithNewID()), nil)
 	d.requireSecretCount(0)
 
 	_, err = membersByEmail.LoadRecord(ctx, d.db, "secret1@test", ledger.AsOf(first.Timestamp))
@@ -214,9 +215,9 @@ func TestInterruptedErasureCanBeRepeated(t *testing.T) {
 			ctx, cancel := context.WithTimeout(t.Context(), timeout)
 			defer cancel()
 			killed := d.openInstance()
-			isInterrupted = members.EraseRecord(ctx, killed.DB, ada) != nil
+			isInterrupted = members.EraseRecord(ctx, killed.DB, ada, jobtest.WithNewID()) != nil
 			killed.DisconnectStore()
-			d.requireError(members.EraseRecord(t.Context(), d.db, ada), nil)
+			d.requireError(members.EraseRecord(t.Context(), d.db, ada, jobtest.WithNewID()), nil)
 			d.requireSecretCount(0)
 		}, withSmallNodes)
 	}
@@ -227,7 +228,7 @@ func TestErasureKeepsValueThatAnotherRecordHasTaken(t *testing.T) {
 		d.putMember(memberKey{"acme", 1}, member{Email: "shared@test"})
 		d.putMember(memberKey{"acme", 1}, member{Email: "secret@test"})
 		d.putMember(memberKey{"globex", 1}, member{Email: "shared@test"})
-		d.requireError(orgs.EraseParent(t.Context(), d.db, "acme"), nil)
+		d.requireError(orgs.EraseParent(t.Context(), d.db, "acme", jobtest.WithNewID()), nil)
 		d.requireSecretCount(0)
 		d.requireIntact(1)
 	})
@@ -244,9 +245,9 @@ func TestErasureScansIndexBelowWhoseFloorItsRecordEnded(t *testing.T) {
 		}
 		view, err := manager.LoadHead(ctx, keyrange.TableNamespace, manager.RequireFresh())
 		d.requireError(err, nil)
-		d.requireError(manager.SplitHead(ctx, view, []string{view.Live[len(view.Live)-1].Key}), nil)
-		d.requireError(errors.Join(membersByEmail.BuildIndex(ctx, d.db, table.BuildOptions{}), orgs.DeleteParent(ctx, d.db, "acme")), nil)
-		d.requireError(errors.Join(orgs.EraseParent(ctx, d.db, "globex"), orgs.EraseParent(ctx, d.db, "acme")), nil)
+		d.requireError(manager.Maintenance.SplitHead(ctx, view, []string{view.Live[len(view.Live)-1].Key}), nil)
+		d.requireError(errors.Join(membersByEmail.BuildIndex(ctx, d.db, table.BuildOptions{}), orgs.DeleteParent(ctx, d.db, "acme", jobtest.WithNewID())), nil)
+		d.requireError(errors.Join(orgs.EraseParent(ctx, d.db, "globex", jobtest.WithNewID()), orgs.EraseParent(ctx, d.db, "acme", jobtest.WithNewID())), nil)
 		d.requireSecretCount(0)
 	})
 }
@@ -262,9 +263,9 @@ func TestErasureOfEventsAndIdempotencyRecord(t *testing.T) {
 		}, key)
 		listed, err := events.LoadRange(ctx, d.db, table.Query{})
 		d.requireError(err, nil)
-		d.requireError(events.EraseEvents(ctx, d.db, "p"), ledger.ErrInvalidArgument)
-		d.requireError(d.db.EraseIdempotencyRecord(ctx), ledger.ErrInvalidArgument)
-		d.requireError(errors.Join(events.EraseEvents(ctx, d.db, listed[0].Position), events.EraseStream(ctx, d.db, "globex"), d.db.EraseIdempotencyRecord(ctx, key)), nil)
+		d.requireError(events.EraseEvents(ctx, d.db, []table.Position{"p"}, jobtest.WithNewID()), ledger.ErrInvalidArgument)
+		d.requireError(d.db.EraseIdempotencyRecord(ctx, jobtest.WithNewID()), ledger.ErrInvalidArgument)
+		d.requireError(errors.Join(events.EraseEvents(ctx, d.db, []table.Position{listed[0].Position}, jobtest.WithNewID()), events.EraseStream(ctx, d.db, "globex", jobtest.WithNewID()), d.db.EraseIdempotencyRecord(ctx, key, jobtest.WithNewID())), nil)
 		d.requireSecretCount(0)
 		_, err = events.LoadRange(ctx, d.db, table.Query{Prefix: tuple.Tuple{"globex"}, After: listed[2].Position})
 		d.requireError(err, ledger.ErrHistoryUnavailable)
@@ -278,7 +279,7 @@ func TestDeletedParentKeepsItsHistory(t *testing.T) {
 	runInDatabase(t, func(t *testing.T, d *database) {
 		commit := d.insertMembers("acme", 300)
 		d.insertMembers("globex", 3)
-		d.requireError(orgs.DeleteParent(t.Context(), d.db, "acme"), nil)
+		d.requireError(orgs.DeleteParent(t.Context(), d.db, "acme", jobtest.WithNewID()), nil)
 		d.requireIntact(3)
 		if earlier, err := membersByTeam.LoadRange(t.Context(), d.db, table.Query{}, ledger.AsOf(commit.Timestamp)); err != nil || len(earlier) != 300 {
 			t.Fatalf("recordCount=%d err=%v, expected 300", len(earlier), err)
@@ -312,12 +313,12 @@ func TestDropReclaimsStorage(t *testing.T) {
 		}
 		const minIndexSize = 2000 * 8
 		fullSize := measureSize()
-		d.requireError(members.DropIndex(ctx, d.db, "email"), nil)
+		d.requireError(members.DropIndex(ctx, d.db, "email", jobtest.WithNewID()), nil)
 		if size := measureSize(); size > fullSize-minIndexSize {
 			t.Fatalf("storedSize=%d after DropIndex and %d before, expected at least %d less", size, fullSize, minIndexSize)
 		}
 		outdated := d.db
-		d.requireError(members.DropTable(ctx, d.openInstance().DB), nil)
+		d.requireError(members.DropTable(ctx, d.openInstance().DB, jobtest.WithNewID()), nil)
 		if size := measureSize(); size > fullSize/20 {
 			t.Fatalf("storedSize=%d after DropTable, expected a twentieth of %d at most", size, fullSize)
 		}
@@ -336,10 +337,10 @@ func TestPausedDropKeepsRecreatedTable(t *testing.T) {
 		runInDatabase(t, func(t *testing.T, d *database) {
 			d.insertMembers("acme", 3)
 			paused, result := d.openInstance(), make(chan error, 1)
-			go func() { result <- members.DropTable(t.Context(), paused.DB) }()
+			go func() { result <- members.DropTable(t.Context(), paused.DB, withStalledJobID) }()
 			time.Sleep(delay + 200*time.Millisecond)
 			paused.DisconnectStore()
-			d.requireError(members.DropTable(t.Context(), d.db), nil)
+			d.requireError(members.DropTable(t.Context(), d.db, withStalledJobID), nil)
 			d.insertMembers("acme", 2)
 			paused.ReconnectStore()
 			d.requireError(<-result, nil)

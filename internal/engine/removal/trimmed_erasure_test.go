@@ -11,6 +11,7 @@ import (
 	"github.com/nuvola-fleet/ledger"
 	"github.com/nuvola-fleet/ledger/admin"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
+	"github.com/nuvola-fleet/ledger/internal/lab/jobtest"
 	"github.com/nuvola-fleet/ledger/ledgertest"
 )
 
@@ -23,7 +24,7 @@ func TestIncrementCarriesErasureOfTrimmedVersions(t *testing.T) {
 		var full, increment bytes.Buffer
 		report, err := admin.ExportRecords(ctx, d.db, &full, admin.ExportOptions{History: true})
 		time.Sleep(time.Hour)
-		d.requireError(errors.Join(err, members.DeclareRetention(d.db, shortHistory), d.db.ApplyRetention(ctx), orgs.EraseParent(ctx, d.db, "acme")), nil)
+		d.requireError(errors.Join(err, members.DeclareRetention(d.db, shortHistory), d.db.ApplyRetention(ctx), orgs.EraseParent(ctx, d.db, "acme", jobtest.WithNewID())), nil)
 		_, err = admin.ExportRecords(ctx, d.db, &increment, admin.ExportOptions{History: true, Since: report.Timestamp})
 		d.requireError(err, nil)
 		restored := &database{Database: ledgertest.NewDatabase(t), t: t}

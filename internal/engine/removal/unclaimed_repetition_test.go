@@ -1,27 +1,25 @@
 package removal_test
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"maps"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/nuvola-fleet/ledger"
 	"github.com/nuvola-fleet/ledger/internal/base/config"
 	"github.com/nuvola-fleet/ledger/internal/engine"
-	"github.com/nuvola-fleet/ledger/internal/engine/removal"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
 	"github.com/nuvola-fleet/ledger/internal/format/tree"
+	"github.com/nuvola-fleet/ledger/internal/lab/jobtest"
 	"github.com/nuvola-fleet/ledger/internal/lab/knownbug"
 	"github.com/nuvola-fleet/ledger/internal/read"
 	"github.com/nuvola-fleet/ledger/internal/transfer"
-	"github.com/nuvola-fleet/ledger/ledgertest"
 	"github.com/nuvola-fleet/ledger/table"
 )
 
@@ -71,58 +69,6 @@ func TestOverwritingOperationReplacesCommitDuringItsCheck(t *testing.T) {
 		}
 		d.requireError(err, nil)
 		d.requireParent("acme", export)
-	})
-}
-
-// requireKnownLoss reports the loss of a value that is written between the start of call and its first request.
-func (d *database) requireKnownLoss(stalled *ledger.DB, call removalCall, repeatCall func(context.Context)) {
-	bug, ctx := knownbug.ExpectFailure(d.t, "ambiguous-removal-start"), d.t.Context()
-	stalledContext := removal.WithStartTime(ctx, time.Now())
-	repeatCall(ctx)
-	d.putMember(stalledMember, member{Email: "later"})
-	callErr := call(stalledContext, stalled)
-	if _, err := members.LoadRecord(ctx, d.db, stalledMember); errors.Is(err, ledger.ErrNotFound) {
-		bug.Errorf("err=%v callErr=%v, expected the later record", err, callErr)
-	} else {
-		d.requireError(err, nil)
-	}
-}
-
-// The repetition deletes the record without a wait, as the second release does.
-func TestDeletionKeepsCommitAfterUndelayedRepetition(t *testing.T) {
-	for name, call := range recordRemovals {
-		t.Run(name, func(t *testing.T) {
-			runInDatabase(t, func(t *testing.T, d *database) {
-				d.db = d.OpenInstance().DB // It has no latency.
-				d.putMember(stalledMember, member{Email: "earlier"})
-				stalled, stalledContext := d.OpenInstance().DB, removal.WithStartTime(t.Context(), time.Now())
-				d.commitWrites(func(tx *ledger.Tx) { members.DeleteRecord(tx, stalledMember) })
-				d.putMember(stalledMember, member{Email: "later"})
-				d.requireError(call(stalledContext, stalled), ledger.ErrConcurrentWrite)
-				_, err := members.LoadRecord(t.Context(), d.db, stalledMember)
-				d.requireError(err, nil)
-			})
-		})
-	}
-}
-
-func TestDeletionWithClockAheadKeepsCommitAfterUndelayedRepetition(t *testing.T) {
-	runInDatabase(t, func(_ *testing.T, d *database) {
-		d.db = d.OpenInstance().DB // It has no latency.
-		d.putMember(stalledMember, member{Email: "earlier"})
-		stalled := d.OpenInstance()
-		stalled.SetClockOffset(200 * time.Millisecond)
-		d.requireKnownLoss(stalled.DB, recordRemovals["DeleteParent"], func(context.Context) {
-			d.commitWrites(func(tx *ledger.Tx) { members.DeleteRecord(tx, stalledMember) })
-		})
-	})
-}
-
-func TestErasureOfAbsentRecordKeepsLaterCommitWithoutStoreTime(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		d, call := &database{Database: ledgertest.NewDatabase(t), t: t}, recordRemovals["EraseRecord"]
-		d.db = d.openInstance().DB
-		d.requireKnownLoss(d.openInstanceWithClockOffset(time.Minute), call, func(ctx context.Context) { d.requireError(call(ctx, d.db), nil) })
 	})
 }
 
@@ -224,7 +170,7 @@ func TestResumedUndoKeepsResultOfErasedUnclaimedRepetition(t *testing.T) {
 			d.repeatWithoutClaim()
 			if len(keys) > 0 {
 				first := slices.MinFunc(keys, func(first, second memberKey) int { return first.ID - second.ID })
-				d.requireError(members.EraseRecord(d.t.Context(), d.db, first), nil)
+				d.requireError(members.EraseRecord(d.t.Context(), d.db, first, jobtest.WithNewID()), nil)
 			}
 			expected := d.exportParent("acme", table.ExportOptions{})
 			if err := resume(); err != nil && !errors.Is(err, ledger.ErrKeyExists) && !errors.Is(err, read.ErrVersionErased) {
@@ -285,11 +231,11 @@ func (d *database) findDifferingProfiles() map[memberKey]member {
 func TestStalledImportKeepsRemovalAfterRepetitionWithoutChange(t *testing.T) {
 	for name, remove := range map[string]func(*database){
 		"erasure of stream, and put": func(d *database) {
-			d.requireError(events.EraseStream(d.t.Context(), d.db, "acme"), nil)
+			d.requireError(events.EraseStream(d.t.Context(), d.db, "acme", jobtest.WithNewID()), nil)
 			d.putMember(memberKey{"acme", 1}, member{Email: "later"})
 		},
 		"erasure of idempotency record": func(d *database) {
-			d.requireError(d.db.EraseIdempotencyRecord(d.t.Context(), ledger.WithIdempotencyKey("ada"), orgs.WithIdempotencyParent("acme")), nil)
+			d.requireError(d.db.EraseIdempotencyRecord(d.t.Context(), ledger.WithIdempotencyKey("ada"), orgs.WithIdempotencyParent("acme"), jobtest.WithNewID()), nil)
 		},
 		"deletion of record and idempotency record": func(d *database) {
 			var options engine.TransactionOptions
@@ -342,7 +288,7 @@ func TestResumedImportKeepsErasureOfStreamAfterUnclaimedRepetition(t *testing.T)
 			time.Sleep(time.Second)
 			event := source.listStoredEntries(keyrange.TableNamespace, "secret@test")[0]
 			d.commitWrites(func(tx *ledger.Tx) { engine.UnwrapHandle(tx).GetTransaction().AddWrite(transfer.NewWrite(&event)) })
-			d.requireError(events.EraseStream(t.Context(), d.db, "acme"), nil)
+			d.requireError(events.EraseStream(t.Context(), d.db, "acme", jobtest.WithNewID()), nil)
 			// The erasure also makes the snapshot of the import unreadable.
 			if err := resume(); err != nil && !errors.Is(err, ledger.ErrHistoryUnavailable) {
 				d.requireError(err, table.ErrParentChanged)
@@ -376,7 +322,7 @@ func TestResumedImportKeepsErasureWhoseFloorIsJoined(t *testing.T) {
 			}
 			for _, stream := range streams {
 				d.commitWrites(func(tx *ledger.Tx) { logs.AppendRecord(tx, stream, "other") })
-				d.requireError(logs.EraseStream(t.Context(), d.db, stream), nil)
+				d.requireError(logs.EraseStream(t.Context(), d.db, stream, jobtest.WithNewID()), nil)
 			}
 		})
 		stalled := d.OpenInstance(func(settings *config.Config) { settings.OperationTimeout = 24 * time.Hour }).DB
@@ -386,13 +332,17 @@ func TestResumedImportKeepsErasureWhoseFloorIsJoined(t *testing.T) {
 		}
 		d.requireError(importErr, table.ErrParentChanged)
 		d.requireError(newImportCall(t, export)(d.db), nil)
-		d.requireParent("acme", export)
+		// The partition has purged later values than the export, so the import adds a gap.
+		metadata := regexp.MustCompile(`.*"(expired|ledger_parent_export)".*\n`)
+		if stored := d.exportParent("acme", table.ExportOptions{}); metadata.ReplaceAllString(stored, "") != metadata.ReplaceAllString(export, "") {
+			t.Errorf("export:\n%s\nexpected the records of:\n%s", stored, export)
+		}
 	})
 }
 
 func TestResumedImportKeepsErasureOfIdempotencyRecord(t *testing.T) {
 	checkRemovalOfImportedCall(t, func(d *database, options []ledger.TransactionOption, _ func()) {
-		d.requireError(d.db.EraseIdempotencyRecord(d.t.Context(), options...), nil)
+		d.requireError(d.db.EraseIdempotencyRecord(d.t.Context(), append(options, jobtest.WithNewID())...), nil)
 	})
 }
 
@@ -410,7 +360,7 @@ func TestResumedImportKeepsDeletionOfIdempotencyRecord(t *testing.T) {
 func TestResumedImportKeepsTrimmedErasureOfIdempotencyRecord(t *testing.T) {
 	checkRemovalOfImportedCall(t, func(d *database, options []ledger.TransactionOption, disconnectImport func()) {
 		disconnectImport()
-		d.requireError(d.db.EraseIdempotencyRecord(d.t.Context(), options...), nil)
+		d.requireError(d.db.EraseIdempotencyRecord(d.t.Context(), append(options, jobtest.WithNewID())...), nil)
 		d.requireError(orgs.DeclareIdempotencyRetention(d.db, time.Minute), nil)
 		for range 4 {
 			time.Sleep(8 * time.Minute)

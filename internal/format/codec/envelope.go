@@ -48,8 +48,11 @@ const (
 )
 
 const (
-	// FormatVersion is the version that this release writes, and the highest that it reads.
-	FormatVersion = 2
+	// FormatVersion is the storage format of a new database, and the highest envelope version that this release reads.
+	FormatVersion = 3
+	// BaseVersion is the lowest envelope version that this release writes. An object has it unless
+	// its payload needs a later format, or the releases that lack that format must refuse it.
+	BaseVersion = 2
 	// MaxPayloadSize bounds the memory that decompression allocates.
 	MaxPayloadSize = 64 << 20
 	// maxHeadPayloadSize does so for a head. One intent can have 50 MiB, and a merge unites the intents of two heads.
@@ -62,15 +65,23 @@ const (
 
 var checksumTable = crc32.MakeTable(crc32.Castagnoli)
 
-// SealEnvelope returns magic, version, kind, the compressed payload and a CRC-32C of all four.
-func SealEnvelope(kind Kind, payload []byte) []byte {
-	return sealEnvelope(kind, payload, encoder.EncodeAll)
+// Envelope describes how a payload is stored.
+type Envelope struct {
+	Kind Kind
+	// Version is raised to BaseVersion. A release whose FormatVersion is lower returns ErrNewerFormat.
+	Version int
+	// IsTransient suits an object that is soon replaced and seldom read. It takes a sixth of the CPU time, and the result is 60% larger.
+	IsTransient bool
 }
 
-// SealTransientEnvelope is SealEnvelope for an object that is soon replaced and seldom read.
-// It takes a sixth of the CPU time, and the result is 60% larger.
+// SealEnvelope returns payload in an envelope of BaseVersion.
+func SealEnvelope(kind Kind, payload []byte) []byte {
+	return Envelope{Kind: kind, Version: BaseVersion}.SealPayload(payload)
+}
+
+// SealTransientEnvelope is SealEnvelope with Envelope.IsTransient.
 func SealTransientEnvelope(kind Kind, payload []byte) []byte {
-	return sealEnvelope(kind, payload, appendS2Block)
+	return Envelope{Kind: kind, Version: BaseVersion, IsTransient: true}.SealPayload(payload)
 }
 
 func getMaxDecompressedSize(kind Kind) int {
@@ -80,12 +91,17 @@ func getMaxDecompressedSize(kind Kind) int {
 	return MaxPayloadSize
 }
 
-func sealEnvelope(kind Kind, payload []byte, compress compressor) []byte {
-	if len(payload) > getMaxDecompressedSize(kind) { // Every payload must be readable.
+// SealPayload returns magic, version, kind, the compressed payload and a CRC-32C of all four.
+func (envelope Envelope) SealPayload(payload []byte) []byte {
+	compress := compressor(encoder.EncodeAll)
+	if envelope.IsTransient {
+		compress = appendS2Block
+	}
+	if len(payload) > getMaxDecompressedSize(envelope.Kind) { // Every payload must be readable.
 		compress = func(payload, body []byte) []byte { return append(body, payload...) }
 	}
 	return UseScratchEncoder(func(e *Encoder) []byte {
-		e.Bytes = appendCompressed(append(append(e.Bytes, magic...), FormatVersion, byte(kind)), payload, compress)
+		e.Bytes = appendCompressed(append(append(e.Bytes, magic...), byte(max(envelope.Version, BaseVersion)), byte(envelope.Kind)), payload, compress)
 		e.Bytes = binary.LittleEndian.AppendUint32(e.Bytes, crc32.Checksum(e.Bytes, checksumTable))
 		return bytes.Clone(e.Bytes)
 	})
@@ -120,4 +136,13 @@ func OpenEnvelope(expectedKind Kind, body []byte) (*Decoder, error) {
 	d := TakeBytes(payload)
 	d.version = body[2]
 	return d, nil
+}
+
+// UpgradeEnvelope returns body with FormatVersion, for a kind whose payload is the same in BaseVersion.
+func UpgradeEnvelope(kind Kind, body []byte) ([]byte, error) {
+	d, err := OpenEnvelope(kind, body)
+	if err != nil || d.GetVersion() == FormatVersion {
+		return body, err
+	}
+	return Envelope{Kind: kind, Version: FormatVersion}.SealPayload([]byte(d.rest)), nil
 }

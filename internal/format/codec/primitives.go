@@ -65,14 +65,14 @@ type Decoder struct {
 }
 
 // NewDecoder returns a Decoder for payload.
-func NewDecoder(payload string) *Decoder { return &Decoder{rest: payload, version: FormatVersion} }
+func NewDecoder(payload string) *Decoder { return &Decoder{rest: payload, version: BaseVersion} }
 
 // TakeBytes returns a Decoder for payload, which nobody may modify afterwards.
 func TakeBytes(payload []byte) *Decoder {
 	return NewDecoder(unsafe.String(unsafe.SliceData(payload), len(payload)))
 }
 
-// GetVersion returns the format version of the payload.
+// GetVersion returns the version of the payload's envelope, or BaseVersion if it had none.
 func (d *Decoder) GetVersion() int { return int(d.version) }
 
 // GetRemainingSize returns the count of unread bytes.

@@ -21,6 +21,8 @@ type Step struct {
 	purge     head.Purge
 	// liveKeys and historyKeys are the remaining keys, in the key space of each tree.
 	liveKeys, historyKeys keyrange.Set
+	// lastStream is the prefix of the last stream of which the step keeps a tombstone.
+	lastStream string
 
 	// Result and ReleasedValues, the external values that no version references any more, are set by EditTrees.
 	Result         head.Compaction
@@ -130,7 +132,7 @@ func (s *Step) collectItems(ctx context.Context, editor *tree.Editor, piece *hea
 // includesTimes reports whether the step needs an entry or subtree that starts at timestamp and, in the history, ends by endTimestamp.
 func (s *Step) includesTimes(section tree.Section, timestamp, endTimestamp uint64) bool {
 	if len(s.deletions) == 0 {
-		return timestamp <= s.purge.MaxEndTimestamp
+		return timestamp <= s.purge.MaxEndTimestamp || s.purge.Removal == head.RemovalErased && timestamp <= s.purge.MaxStatusTimestamp
 	}
 	return section == tree.SectionLive || slices.ContainsFunc(s.deletions, func(d head.RangeDeletion) bool { return endTimestamp >= d.Timestamp })
 }

@@ -2,11 +2,12 @@ package compaction
 
 import (
 	"context"
-	"slices"
+	"strings"
 
 	"github.com/nuvola-fleet/ledger/internal/base/background"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
+	"github.com/nuvola-fleet/ledger/internal/format/streams"
 	"github.com/nuvola-fleet/ledger/internal/format/tree"
 )
 
@@ -38,7 +39,7 @@ func (s *Step) removeItems(ctx context.Context, editor *tree.Editor, piece *head
 		successor, isKnown := s.findSuccessor(items, index)
 		switch {
 		case !isKnown:
-		case !current.IsTombstone() && (successor == nil || current.Timestamp > s.purge.MaxTimestamp), s.isLastExpiredEvent(items[index:]):
+		case !current.IsTombstone() && (successor == nil || current.Timestamp > s.purge.MaxTimestamp), s.startsStream(items[index:]):
 			// Without its tombstone, a retained value would become current again.
 			retainKey(current.key)
 		case s.mayBeLegacyRecord(items[index:]):
@@ -101,17 +102,25 @@ func (s *Step) raiseFloor(floor head.HistoryFloor) {
 	s.Result.Floor = floor.RaiseFloor(s.Result.Floor)
 }
 
-// isLastExpiredEvent reports whether items[0] is the last of items that expires an append of its
-// prefix. Trimming keeps it, so that a consumer can tell whether it has missed any.
-func (s *Step) isLastExpiredEvent(items []item) bool {
-	if s.purge.Removal != head.RemovalTrimmed || items[0].Flags&head.FlagExpired == 0 {
+// startsStream reports whether items[0] is a tombstone that trimming keeps, because package streams needs it: a marker
+// that no deletion follows, the last expiry of a stream, or else its first deletion. Call it in the order of the items.
+func (s *Step) startsStream(items []item) bool {
+	key, prefix := items[0].key, streams.GetPrefix(items[0].key)
+	if s.purge.Removal != head.RemovalTrimmed || !items[0].IsTombstone() || streams.GetPosition(key) == "" {
 		return false
 	}
-	prefix, _, isAppend := head.ParseAppendKey(items[0].key)
-	next := slices.IndexFunc(items[1:], func(later item) bool { return later.Flags&head.FlagExpired != 0 })
-	if !isAppend || next < 0 {
-		return isAppend
+	isExpiry := items[0].Flags&head.FlagExpired != 0
+	if isLastVersion := len(items) == 1 || items[1].key != key; streams.IsMarkerKey(key) || !isExpiry && (!isLastVersion || prefix == s.lastStream) {
+		return isExpiry && isLastVersion
 	}
-	nextPrefix, _, _ := head.ParseAppendKey(items[1+next].key)
-	return nextPrefix != prefix
+	s.lastStream = prefix
+	for _, later := range items[1:] {
+		if !strings.HasPrefix(later.key, prefix+"@") {
+			break
+		}
+		if later.Flags&head.FlagExpired != 0 && streams.GetPrefix(later.key) == prefix && !streams.IsMarkerKey(later.key) {
+			return false
+		}
+	}
+	return true
 }

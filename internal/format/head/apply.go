@@ -74,8 +74,12 @@ func (h *Head) isSatisfied(r *Request) bool {
 		return !h.acceptsFreeze(r)
 	case KindSetCoarse, KindSetFine:
 		return h.Load.OwnerScore > 0 || h.Load.IsCoarse == (r.Kind == KindSetCoarse)
+	case KindEraseStarts:
+		return !h.hasErasedStart(r.Edit.ErasedStarts)
 	case KindForget:
 		return h.LowWatermark > r.BaseRevision
+	case KindUpgradeFormat:
+		return h.HasCurrentFormat()
 	default:
 		return !h.needsCleanUp(r.Edit)
 	}
@@ -124,6 +128,10 @@ func (h *Head) ApplyRequest(ctx context.Context, r *Request, environment *Enviro
 		h.Load.IsCoarse = r.Kind == KindSetCoarse
 	case KindForget:
 		h.forgetRequests(r, environment.WallTime)
+	case KindUpgradeFormat:
+		h.upgradeFormat(environment.WallTime)
+	case KindEraseStarts:
+		h.EraseStarts(r.Edit.ErasedStarts, environment.WallTime)
 	case KindCleanUp, kindCount:
 		if h.cleanUp(r.Edit); len(r.Edit.CreatedLinks) > 0 || r.Edit.FrozenStart != "" {
 			h.Load.releaseClaim() // A sweep has no claim, and runs beside the next flush.

@@ -5,6 +5,12 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/format/tree"
 )
 
+// phaseBitCount is the count of bits that Phase has in its byte. The upper bits are FormatVersion - codec.BaseVersion,
+// because a head in a peer message has no envelope.
+const phaseBitCount = 4
+
+func (h *Contents) getEncodedVersion() int { return max(h.FormatVersion, codec.BaseVersion) }
+
 // getNumbers lists the numeric fields of h in stored order.
 func (h *Head) getNumbers(window *storedWindow) [22]*uint64 {
 	load := &h.Load
@@ -20,19 +26,20 @@ func (h *Head) getNumbers(window *storedWindow) [22]*uint64 {
 func EncodeHead(h *Head) []byte {
 	return codec.UseScratchEncoder(func(e *codec.Encoder) []byte {
 		PutHead(e, h)
-		if h.Load.IsCoarse && h.Load.Group == 0 {
-			return codec.SealTransientEnvelope(codec.KindHead, e.Bytes)
-		}
-		return codec.SealEnvelope(codec.KindHead, e.Bytes)
+		return codec.Envelope{Kind: codec.KindHead, Version: h.getEncodedVersion(), IsTransient: h.Load.IsCoarse && h.Load.Group == 0}.SealPayload(e.Bytes)
 	})
 }
 
 // PutHead appends h.
 func PutHead(e *codec.Encoder, h *Head) {
+	if h.Retirement != nil {
+		h.putRetiredRecord(e)
+		return
+	}
 	e.PutRange(h.Keys)
 	e.PutString(h.OriginalEnd)
 	e.PutString(h.Parent)
-	e.PutByte(byte(h.Phase))
+	e.PutByte(byte(h.getEncodedVersion()-codec.BaseVersion)<<phaseBitCount | byte(h.Phase))
 	e.PutString(h.Absorber)
 	e.PutBool(h.HasAbsorbed)
 	e.PutBool(h.HasFrozenNeighbor)
@@ -99,7 +106,11 @@ func DecodeHead(start string, body []byte) (h *Head, memorySize int, err error) 
 // GetHead reads what PutHead wrote for the head that starts at start.
 func GetHead(d *codec.Decoder, start string) *Head {
 	h := &Head{Contents: Contents{Keys: d.GetRange(), OriginalEnd: d.GetString(), Parent: d.GetString()}}
-	h.Phase, h.Absorber, h.HasAbsorbed, h.HasFrozenNeighbor = Phase(d.GetByte()), d.GetString(), d.GetBool(), d.GetBool()
+	packed := d.GetByte()
+	if h.FormatVersion, h.Phase = codec.BaseVersion+int(packed>>phaseBitCount), Phase(packed&(1<<phaseBitCount-1)); h.FormatVersion > codec.FormatVersion {
+		d.RecordError("unknown format version")
+	}
+	h.Absorber, h.HasAbsorbed, h.HasFrozenNeighbor = d.GetString(), d.GetBool(), d.GetBool()
 	var window storedWindow
 	for _, number := range h.getNumbers(&window) {
 		*number = d.GetUint()
@@ -129,6 +140,10 @@ func GetHead(d *codec.Decoder, start string) *Head {
 	h.Live, h.History = tree.GetEntries(d), tree.GetEntries(d)
 	if d.GetVersion() >= 2 {
 		h.getRemovals(d)
+	}
+	if h.Phase == phaseRetired {
+		h.getRetirement(d, start)
+		return h
 	}
 	if h.Keys.Start != start || h.Keys.IsEmpty() {
 		d.RecordError("the key range belongs to another head")

@@ -101,7 +101,7 @@ func (floors HistoryFloors) AddFloors(added ...HistoryFloor) HistoryFloors {
 func mergeFloors(lower, upper HistoryFloors, boundary string) HistoryFloors {
 	restricted := HistoryFloors(nil).AddFloors(slices.Concat(
 		lower.restrictTrimmedFloors(keyrange.Range{End: boundary}, upper), upper.restrictTrimmedFloors(keyrange.Range{Start: boundary}, lower))...)
-	if len(restricted)-restricted.countErasures() > maxFloorCount/2 {
+	if len(restricted)-restricted.countErasures() > maxFloorCount/2 || hasSalt(boundary) { // No erasure removes the bound of a floor.
 		return lower.AddFloors(upper...)
 	}
 	return restricted
@@ -158,12 +158,14 @@ func (floors HistoryFloors) GetRemovalTimestamp(key string, minRemoval Removal) 
 	return timestamp
 }
 
-// MayHideRemoval reports whether key may have been erased or have expired after timestamp although neither
-// a floor with RemovalErased nor a tombstone records that. A join loses the former, and a restore without history both.
-func (floors HistoryFloors) MayHideRemoval(key string, timestamp uint64) bool {
-	return slices.ContainsFunc(floors, func(floor HistoryFloor) bool {
-		return floor.Timestamp > timestamp && (floor.IsJoinedErasure() || floor.IsRestore()) && floor.OverlapsRange(keyrange.ForKey(key))
-	})
+// GetErasureTimestamp returns the highest floor of an erasure that may have destroyed key, joined or not.
+func (floors HistoryFloors) GetErasureTimestamp(key string) (timestamp uint64) {
+	for _, floor := range floors {
+		if floor.IsErasure() && floor.OverlapsRange(keyrange.ForKey(key)) {
+			timestamp = max(timestamp, floor.Timestamp)
+		}
+	}
+	return timestamp
 }
 
 // hidesChange reports whether a version that read has missed may have been removed.

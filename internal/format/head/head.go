@@ -7,6 +7,7 @@
 //   - An intent placed at clock c commits, if at all, above c.
 //   - A request with a base revision below LowWatermark never applies, unless
 //     it is the Commit of an attempt that has a hold.
+//   - A request that the watermark governs applies only if its base revision has the head's FormatVersion.
 //   - Every node is reachable from exactly one head that owns keys.
 //   - Revision, LowWatermark, Clock and TreeVersion never decrease from one owner
 //     of a key to the next, and no two heads ever have the same start key.
@@ -16,6 +17,7 @@ import (
 	"crypto/sha256"
 	"slices"
 
+	"github.com/nuvola-fleet/ledger/internal/format/codec"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
 	"github.com/nuvola-fleet/ledger/internal/format/tree"
 )
@@ -34,6 +36,8 @@ type Head struct {
 
 // Contents is what a Head and a PartialView have in common. It can be read, and no request can be applied to it.
 type Contents struct {
+	// FormatVersion is the storage format in which the head is encoded. It never decreases. A head of format 1 is decoded as format 2.
+	FormatVersion int
 	// Keys is the authoritative range. Keys.Start never changes and names the head.
 	Keys keyrange.Range
 	// OriginalEnd is the highest Keys.End that this head, or one that it absorbed, has had.
@@ -45,8 +49,10 @@ type Contents struct {
 	Links  []Link
 
 	Phase Phase
-	// Absorber is, in PhaseForwarding, the start key of the head that took over Keys.
+	// Absorber is, in PhaseForwarding, the start key of the head that took over Keys, or "" once that has been erased.
 	Absorber string
+	// Retirement is set in a forwarding record whose start key has been erased.
+	Retirement *Retirement
 	// HasAbsorbed means that other heads may once have started inside Keys.
 	HasAbsorbed bool
 	// HasFrozenNeighbor makes the next maintenance an Absorb, which would otherwise lose to constant flushes.
@@ -114,9 +120,9 @@ type Garbage struct {
 	WallTime uint64
 }
 
-// NewHead returns the first revision of an empty partition.
+// NewHead returns the first revision of an empty partition of a new database.
 func NewHead(keys keyrange.Range) *Head {
-	return &Head{Contents: Contents{Keys: keys, OriginalEnd: keys.End, Parent: keys.Start, Revision: 1}}
+	return &Head{Contents: Contents{FormatVersion: codec.FormatVersion, Keys: keys, OriginalEnd: keys.End, Parent: keys.Start, Revision: 1}}
 }
 
 // GetID returns the ID of the head whose range starts at start.

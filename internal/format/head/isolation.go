@@ -20,6 +20,6 @@ func (h *Contents) PlanIsolation(r *Request, settings *config.Config) []string {
 	}
 	prefix, _, _ := strings.Cut(CutIdentifier(r.Span.Start[:length]), appendMarker)
 	return slices.DeleteFunc([]string{prefix, keyrange.ForPrefix(prefix).End}, func(separator string) bool {
-		return separator == h.Keys.Start || !h.Keys.ContainsKey(separator) || !IsAllowedStartKey(separator)
+		return separator == RemoveSalt(h.Keys.Start) || !h.Keys.ContainsKey(separator) || !IsAllowedStartKey(separator)
 	})
 }

@@ -93,10 +93,10 @@ func (h *Head) absorbNeighbor(upper *Head, wallTime uint64) {
 		}
 	}
 	h.Statuses = append(h.Statuses, upper.Statuses...)
-	h.LowWatermark = max(h.LowWatermark, upper.LowWatermark)
-	// An older hold would lower the reclaim horizon of the other head's keys.
-	h.Statuses = slices.DeleteFunc(h.Statuses, func(status Status) bool { return status.State == StatePending && status.BaseRevision < h.LowWatermark })
-	h.pruneRecords(wallTime)
+	h.endAttemptsBelow(max(h.LowWatermark, upper.LowWatermark), wallTime) // An older hold would lower the reclaim horizon of the other head's keys.
+	if h.HasCurrentFormat() != upper.HasCurrentFormat() {
+		h.upgradeFormat(wallTime)
+	}
 }
 
 // getLastCommitBeside returns the MaxCommitTimestamp that the keys of h need once they share a head with those of other.
@@ -165,7 +165,7 @@ func (e *Edit) SetAbsorbed(frozen *Head) {
 // MakeForwardingRecord returns the last revision of a frozen head that the head at absorber has absorbed.
 func (h *Contents) MakeForwardingRecord(absorber string) *Head {
 	return &Head{Contents: Contents{
-		Keys: h.Keys, OriginalEnd: h.Keys.End, Parent: h.Parent, Phase: PhaseForwarding, Absorber: absorber,
+		FormatVersion: h.FormatVersion, Keys: h.Keys, OriginalEnd: h.Keys.End, Parent: h.Parent, Phase: PhaseForwarding, Absorber: absorber,
 		Revision: h.Revision + 1, SweptRevision: h.SweptRevision, LegacyRevision: h.LegacyRevision,
 	}}
 }

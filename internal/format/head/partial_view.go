@@ -28,8 +28,8 @@ type Extent struct {
 	// Request, if set, is the request that the view answers. It is not sent. A Commit or Prewrite
 	// whose Span is Keys selects only its own keys of a large intent.
 	Request *Request
-	// SelectsFirstKey reduces a large intent to the first of Keys. It is not sent.
-	SelectsFirstKey bool
+	// LargeIntentKeys, if set, replaces Keys as the part of a large intent that the view has. It is not sent.
+	LargeIntentKeys keyrange.Range
 }
 
 // GetSpan returns the smallest range with e.Keys and e.BatchKeys.

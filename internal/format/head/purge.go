@@ -148,6 +148,20 @@ func (h *Head) RecordExpiry(version *tree.Entry) {
 	}
 }
 
+// GetExpiryBound is MaxExpiredTimestamp that includes the intents.
+func (h *Contents) GetExpiryBound() uint64 {
+	bound := h.MaxExpiredTimestamp
+	for index := range h.Intents {
+		for _, write := range h.Intents[index].Writes {
+			if write.Flags&FlagExpired != 0 {
+				_, timestamp, _ := ParseAppendKey(write.Key)
+				bound = max(bound, timestamp)
+			}
+		}
+	}
+	return bound
+}
+
 // PutPattern appends pattern.
 func PutPattern(e *codec.Encoder, pattern keyrange.Pattern) {
 	e.PutUint(pattern.Offset)

@@ -43,6 +43,10 @@ const (
 	// KindSetCoarse and KindSetFine select the Shape of a head that has no owner.
 	KindSetCoarse
 	KindSetFine
+	// KindUpgradeFormat gives the head codec.FormatVersion, and ends all requests and attempts that precede that.
+	KindUpgradeFormat
+	// KindEraseStarts removes the start keys of retired heads. It needs format 3.
+	KindEraseStarts
 	kindCount
 )
 
@@ -124,6 +128,8 @@ type Edit struct {
 	FrozenStart string
 	// IsCopied sets Head.IsCopied.
 	IsCopied bool
+	// ErasedStarts is the argument of a KindEraseStarts.
+	ErasedStarts []ErasedStart
 }
 
 // Piece is the trees of the keys from Start.

@@ -32,6 +32,9 @@ func PutRequest(e *codec.Encoder, r *Request) {
 	if r.Kind >= KindInstallFlush {
 		putEdit(e, r.Edit)
 	}
+	if r.Kind == KindEraseStarts {
+		codec.PutList(e, r.Edit.ErasedStarts, putErasedStart)
+	}
 	if r.Kind == KindAbsorb {
 		e.PutString(string(EncodeHead(r.Edit.Absorbed)))
 	}
@@ -54,6 +57,9 @@ func GetRequest(d *codec.Decoder) *Request {
 	}
 	if r.Kind >= KindInstallFlush {
 		r.Edit = getEdit(d)
+	}
+	if r.Kind == KindEraseStarts {
+		r.Edit.ErasedStarts = codec.GetList(d, getErasedStart)
 	}
 	var err error
 	if r.Kind == KindAbsorb {

@@ -8,8 +8,8 @@ import (
 	"github.com/nuvola-fleet/ledger/tuple"
 )
 
-// A start key names its head for as long as the store exists, and so cannot be erased. It therefore ends
-// inside the first identifier of a key: the first element of a record key or an index entry that could identify
+// The erasure of a start key takes a merge, and backups copy it. A start key therefore ends inside the first
+// identifier that Ledger can recognize: the first element of a record key or an index entry that could identify
 // anyone. The parent key of a group is exempt, because the bounds of its erasure keep it anyway.
 
 const (

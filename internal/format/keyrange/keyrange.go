@@ -12,6 +12,8 @@ const (
 	ErasureNamespace = "e"
 	// IdempotencyNamespace holds idempotency records that have no user prefix.
 	IdempotencyNamespace = "i"
+	// JobNamespace holds the records of package jobs.
+	JobNamespace = "j"
 	// UserNamespace holds the keys of package ledger.
 	UserNamespace = "k"
 	// TableNamespace holds the records, index entries and schemas of package table.

@@ -82,3 +82,12 @@ func (s Set) SubtractSet(other Set) (difference Set) {
 
 // GetSpan returns the smallest range that contains s, which must not be empty.
 func (s Set) GetSpan() Range { return Range{s[0].Start, s[len(s)-1].End} }
+
+// NewKeySet returns the set that contains only keys.
+func NewKeySet(keys ...string) Set {
+	ranges := make([]Range, len(keys))
+	for index, key := range keys {
+		ranges[index] = ForKey(key)
+	}
+	return NewSet(ranges...)
+}

@@ -100,9 +100,9 @@ func callTenantMethod(ctx context.Context, db *ledger.DB, request *Request, resp
 	case kindRestoreTenant:
 		_, err = tenants.RestoreParent(ctx, db, tenant, request.AsOf, table.RestoreOptions{})
 	default:
-		err = tenants.DeleteParent(ctx, db, tenant)
+		err = tenants.DeleteParent(ctx, db, tenant, ledger.WithJobID(tenant)) // A round has one tenant and one job.
 	}
-	if errors.Is(err, table.ErrParentChanged) || errors.Is(err, ledger.ErrConcurrentWrite) {
+	if errors.Is(err, table.ErrParentChanged) {
 		return errors.Join(err, ledger.ErrRetryable) // A round repeats only the call that is meant to take effect.
 	}
 	return err

@@ -3,7 +3,7 @@ package mutation
 // clockMutations break the agreement of timestamp order with real time.
 var clockMutations = []Mutation{
 	{"clock-skip-commit-wait", scenarios, "TestWriteAfterUnlockedReadPrecedesLaterCommit", []Edit{
-		{"internal/txn/commitwait.go", `if isAhead && `, `if isAhead && false && `},
+		{"internal/txn/commitwait.go", `WaitUntilPassed(ctx, timestamp,`, `WaitUntilPassed(ctx, 0,`},
 	}},
 	{"clock-replay-skips-commit-wait", scenarios, "TestReplayedCommitPrecedesLaterCommit", []Edit{
 		{"internal/txn/commitwait.go", `if commit.IsReplay {`, `if false {`},
@@ -30,25 +30,40 @@ var clockMutations = []Mutation{
 		{"internal/partition/clock.go", `keyrange.Set{{}}`, `nil`},
 	}},
 	{"clock-ignores-store-time", "ledgertest", "TestStoreTimeCorrectsWrongWallClock", []Edit{
-		{"internal/storeio/wallclock.go", `return reading.getTime(reading.source)`, `return reading.wallTime`},
+		{"internal/clock/clock.go", `return reading.getTime(reading.source)`, `return reading.wallTime`},
 	}},
 	{"clock-ignores-step", scenarios, "TestStepOfEitherClockShiftsNoTimestamp", []Edit{
-		{"internal/storeio/clockarbiter.go", `case hasWallStep == hasStoreStep:`, `case true || hasStoreStep:`},
+		{"internal/clock/arbiter.go", `case hasWallStep == hasStoreStep:`, `case true || hasStoreStep:`},
 	}},
 	{"clock-ignores-stored-time", scenarios, "TestNewInstanceSelectsClockByCommitInAnotherPartition", []Edit{
-		{"internal/storeio/clockarbiter.go", `if lag <= 2*clockTolerance ||`, `if true ||`},
+		{"internal/clock/arbiter.go", `if lag <= 2*clockTolerance ||`, `if true ||`},
 	}},
 	{"clock-counts-machine-twice", scenarios, "TestProcessesOfOneMachineDoNotOutvoteStoreClock", []Edit{
-		{"internal/storeio/clockreports.go", `report.clockID != clockID`, `true`},
+		{"internal/clock/reports.go", `report.clockID != clockID`, `true`},
 	}},
 	{"clock-skips-uncertainty-wait", scenarios, "TestCommitAtStoreTimeFollowsAcknowledgedCommit", []Edit{
-		{"internal/storeio/clockcheck.go", `first.uptime+uncertainty-`, `0*uncertainty-`},
+		{"internal/clock/check.go", `first.uptime+uncertainty-`, `0*uncertainty-`},
 	}},
 	{"clock-reports-do-not-delay-retention", scenarios, "TestUndecidedClockExpiresNothingEarly", []Edit{
-		{"internal/storeio/clockreports.go", `return slices.MinFunc(cutoffs, time.Time.Compare)`, `return cutoffs[0]`},
+		{"internal/clock/reports.go", `return slices.MinFunc(cutoffs, time.Time.Compare)`, `return cutoffs[0]`},
 	}},
 	{"clock-verdict-permits-early-expiry", scenarios, "TestWrongVerdictForEarlierClockExpiresNothingEarly", []Edit{
-		{"internal/storeio/clocklags.go", `reading.source != earlier {`, `reading.source != earlier || true {`},
+		{"internal/clock/lags.go", `reading.source != earlier {`, `reading.source != earlier || true {`},
+	}},
+	{"clock-ignores-max-offset", scenarios, "TestFeedsAndAsOfHaveOneClaimAtClockOffset", []Edit{
+		{"internal/clock/order.go", `c.maxOffsetVersion.RaiseValue(version)`, `_ = version`},
+	}},
+	{"member-commits-before-measuring", scenarios, "TestNewMemberUsesFleetTimeForItsFirstCommit", []Edit{
+		{"internal/clock/check.go", `c.fleet.waitForFirstEstimate(ctx)`, ``},
+	}},
+	{"member-follows-own-clock-step", scenarios, "TestStepOfOneMemberClockShiftsNoTimestamp", []Edit{
+		{"internal/clock/estimate.go", `if !e.acceptsWallClock(local) {`, `if false {`},
+	}},
+	{"fleet-time-changes-without-transition", scenarios, "TestMembersKeepOrderWhileTheirMedianChanges", []Edit{
+		{"internal/clock/estimate.go", `if t := e.transition; t.endsAt != 0 {`, `if t := e.transition; false {`},
+	}},
+	{"fleet-counts-machine-twice", scenarios, "TestMembersOfOneMachineHaveOneVote", []Edit{
+		{"internal/clock/median.go", `votes = selectVotePerMachine(votes)`, ``},
 	}},
 	{"present-skips-oracle", scenarios, "TestPresentHasOneClaimAtAnyClockOffset", []Edit{
 		{"internal/read/present.go", `if last > timestamp {`, `if last > timestamp && false {`},
@@ -60,7 +75,7 @@ var clockMutations = []Mutation{
 		{"internal/txn/oracle.go", `if !use.isBounded {`, `if true {`},
 	}},
 	{"oracle-floor-is-ignored", scenarios, "TestCommitsAfterOracleRoundAreAboveSnapshot", []Edit{
-		{"internal/txn/oracle.go", `a.raiseMinTimestamp(floor + 1)`, `_ = floor`},
+		{"internal/txn/oracle.go", `a.minTimestamp.RaiseValue(floor + 1)`, `_ = floor`},
 	}},
 	{"oracle-floor-is-not-awaited", scenarios, "TestCommitAboveSnapshotIsInvisibleBeforeItsWallTime", []Edit{
 		{"internal/txn/oracle.go", `WaitForOracleFloor(ctx, use.bounds.Floor)`, `WaitForOracleFloor(ctx, 0)`},
@@ -79,12 +94,6 @@ var clockMutations = []Mutation{
 	}},
 	{"abandoned-shared-round-stays-open", scenarios, "TestTimedOutSnapshotIsRetryableAndLeavesNoRound", []Edit{
 		{"internal/read/present.go", `_, _ = r.Partitions.Oracle.ProposeTimestamp(ctx, round, 0, r.getSharedRoundEnd())`, ``},
-	}},
-	{"fast-reader-begins-round-early", scenarios, "TestFastReaderSeesOneClaimOfWritersWithoutOracle", []Edit{
-		{"internal/read/present.go", `WaitForStoreTime(ctx, r.Settings.GetWallMicros())`, `WaitForStoreTime(ctx, 0)`},
-	}},
-	{"fast-reader-advances-heads-early", scenarios, "TestFastReaderSeesOneClaimOfWritersWithoutOracle", []Edit{
-		{"internal/read/present.go", `WaitForStoreTime(ctx, selected)`, `WaitForStoreTime(ctx, 0)`},
 	}},
 	{"clock-search-skips-unlisted-head", scenarios, "TestReadAcceptsFutureTimestampOfCommitInUnlistedPartition", []Edit{
 		{"internal/partition/visit.go", `if covered.End == "" {`, `if true {`},

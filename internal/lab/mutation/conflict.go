@@ -6,7 +6,7 @@ var conflictMutations = []Mutation{
 		{"internal/format/head/apply.go", `if h.hasExpiredValue(r) {`, `if false {`},
 	}},
 	{"held-value-in-doubt-is-reclaimed", scenarios, "TestHeldValueOfAttemptInDoubtIsKept", []Edit{
-		{"internal/txn/uploads.go", `!user.isInDoubt && `, ``},
+		{"internal/txn/uploads.go", `!user.state.mayHaveCommitted()`, `user.state != stateCommitted`},
 	}},
 	{"racer-resolves-pending-rival", scenarios, "TestPrewriteOfRacerResolvesOnlyEndedRivals", []Edit{
 		{"internal/txn/ticket.go", `conflict.Blocker{Owner: owner}`, `conflict.Blocker{Owner: owner, Status: head.Status{Attempt: owner.Attempt, State: head.StateAborted}}`},

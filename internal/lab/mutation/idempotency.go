@@ -5,8 +5,8 @@ var idempotencyMutations = []Mutation{
 	{"deleted-legacy-record-is-forgotten", scenarios, "TestLegacyIdempotencyRecordsReplayAfterRangeDeletion", []Edit{
 		{"internal/txn/legacy.go", `if isRecord {`, `if isRecord && false {`},
 	}},
-	{"ordinary-legacy-value-is-replayed", scenarios, "TestLegacyValueReplaysOnlyForEqualCall", []Edit{
-		{"internal/txn/idempotency.go", `&& !state.ReplaysLegacyValue`, `&& false`},
+	{"ordinary-legacy-value-is-replayed", scenarios, "TestLegacyValueReplaysOnlyUnderDeclaredPrefix", []Edit{
+		{"internal/txn/idempotency.go", `if entry.Key == state.LegacyKey {`, `if false {`},
 	}},
 	{"retention-removes-legacy-record", scenarios, "TestRetentionDestroysLegacyResultAndKeepsCallCommitted", []Edit{
 		{"internal/format/compaction/purge.go", `case s.mayBeLegacyRecord(items[index:]):`, `case false:`},
@@ -81,6 +81,6 @@ var idempotencyMutations = []Mutation{
 		{"admin/export_scan.go", `s.legacyImports.MayBeRecord(version)`, `false`},
 	}},
 	{"legacy-outbox-is-applied", "internal/delivery/outbox", "TestRequestsOfOlderFormatAreIgnored", []Edit{
-		{"internal/delivery/outbox/encoding.go", ` || d.GetVersion() != codec.FormatVersion`, ``},
+		{"internal/delivery/outbox/encoding.go", ` || d.GetVersion() < codec.BaseVersion`, ``},
 	}},
 }

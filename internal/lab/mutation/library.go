@@ -122,7 +122,7 @@ var libraryMutations = []Mutation{
 		{"internal/txn/conditional.go", `range inserted {`, `range inserted[:0] {`},
 	}},
 	{"early-commit-is-treated-as-unsent", scenarios, "TestEarlyCommitWithUnconfirmedPrewriteHasUnknownOutcome", []Edit{
-		{"internal/txn/conditional.go", `a.isInDoubt = submission.MayApply()`, `a.isInDoubt = false`},
+		{"internal/txn/conditional.go", `getStateAfterError(submission.MayApply())`, `getStateAfterError(false)`},
 	}},
 	{"reject-without-put-despite-early-copy", scenarios, "TestRejectedCommitDoesNotApplyFromEarlyCopyLater", []Edit{
 		{"internal/partition/submission.go", `MarkCopySent() { s.mayApply = true }`, `MarkCopySent() {}`},

@@ -33,16 +33,16 @@ var mergeMutations = []Mutation{
 		{"internal/format/head/merge.go", `h.FindResult(result.RequestID) == nil`, `false`},
 	}},
 	{"prepared-merge-ignores-flush", scenarios, "TestPreparedMergeKeepsLaterCommits", []Edit{
-		{"internal/partition/merge.go", ` || frozen.TreeVersion != prepared.upper.TreeVersion`, ``},
+		{"internal/partition/maintenance/merge.go", ` || frozen.TreeVersion != prepared.upper.TreeVersion`, ``},
 	}},
 	{"erasure-misses-prepared-merge", scenarios, "TestErasureFindsNodesOfPreparedMerge", []Edit{
-		{"internal/partition/merge.go", `IsCopied: true`, ``},
+		{"internal/partition/maintenance/merge.go", `IsCopied: true`, ``},
 	}},
 	{"purge-result-outlasts-merge", heads, "TestPurgeFromBeforeMergeIsSentAgain", []Edit{
 		{"internal/format/head/apply.go", `r.Kind == KindPurge && h.isRefusedByMergeBoundary(r)`, `false`},
 	}},
 	{"merge-keeps-lower-watermark", heads, "TestAbsorbLowersNoReclaimHorizon", []Edit{
-		{"internal/format/head/merge.go", `h.LowWatermark = max(h.LowWatermark, upper.LowWatermark)`, ``},
+		{"internal/format/head/merge.go", `max(h.LowWatermark, upper.LowWatermark)`, `h.LowWatermark`},
 	}},
 	{"merge-boundary-ends-before-hold", scenarios, "TestRequestThatSpannedSplitStaysRefusedAfterMerge", []Edit{
 		{"internal/format/head/merge.go", `horizon := h.GetReclaimHorizon()`, `horizon := h.LowWatermark`},
@@ -87,10 +87,10 @@ var mergeMutations = []Mutation{
 		{"internal/format/head/apply.go", ` || h.isRefusedByMergeBoundary(r)`, ``},
 	}},
 	{"merge-keeps-holds", heads, "TestAbsorbLowersNoReclaimHorizon", []Edit{
-		{"internal/format/head/merge.go", `return status.State == StatePending`, `return false`},
+		{"internal/format/head/upgrade.go", `return status.State == StatePending`, `return false`},
 	}},
 	{"wrong-range-ends-early-commit", scenarios, "TestEarlyCommitThatSpannedSplitStaysRefusedAfterMerge", []Edit{
-		{"internal/txn/commit.go", `|| submission.MayApply())`, `|| submission.MayApply() && result.Code != head.CodeWrongRange)`},
+		{"internal/txn/state.go", `|| mayApply)`, `|| mayApply && outcome.Code != head.CodeWrongRange)`},
 		// The background Abort would hide the missing one, unless it is lost or late.
 		{"internal/txn/resolve.go", `a.aborted = a.startStatusRequest(head.KindAbort, a.owner.Attempt, a.statusView)`, ``},
 	}},
@@ -112,7 +112,7 @@ var mergeMutations = []Mutation{
 		{"internal/format/head/intent.go", `return getAppendRange(w.Key, 0)`, `return keyrange.ForKey(w.getRoutingKey())`},
 	}},
 	{"split-reuses-start-key", scenarios, "TestSplitAtFormerStartKeyCreatesAnotherHead", []Edit{
-		{"internal/partition/merge.go", `if !view.HasAbsorbed {`, `if true {`},
+		{"internal/partition/maintenance/split.go", `if !view.HasAbsorbed {`, `if true {`},
 	}},
 	{"join-keeps-overlapping-bounds", "internal/format/tree", "TestJoinedTreesStayValidAndShallow", []Edit{
 		{"internal/format/tree/join.go", `trimmed[side], side`, `slices.Concat(roots[side], trimmed[1-side]), side`},
@@ -125,10 +125,10 @@ var mergeMutations = []Mutation{
 		{"internal/format/tree/join.go", `root[index].Height == 1 && `, ``},
 	}},
 	{"absorb-drops-displaced-entries", scenarios, "TestMergeKeepsVersionsThatJoinDisplaces", []Edit{
-		{"internal/partition/merge.go", `joined.LiveRoot, displaced, err`, `joined.LiveRoot, _, err`},
+		{"internal/partition/maintenance/merge.go", `joined.LiveRoot, displaced, err`, `joined.LiveRoot, _, err`},
 	}},
 	{"takeover-ends-with-caller", scenarios, "TestCallsWithShortDeadlinesFinishAbandonedMerge", []Edit{
-		{"internal/partition/merge.go", `m.Tasks.StartTask(policy.MaintenanceTimeout, func(ctx context.Context) {`, `m.Tasks.StartTask(policy.MaintenanceTimeout, func(context.Context) {`},
+		{"internal/partition/maintenance/merge.go", `s.Tasks.StartTask(policy.MaintenanceTimeout, func(ctx context.Context) {`, `s.Tasks.StartTask(policy.MaintenanceTimeout, func(context.Context) {`},
 	}},
 	{"lease-watch-ends-with-caller", scenarios, "TestCallsWithShortDeadlinesReplaceKilledCombiner", []Edit{
 		{"internal/delivery/outbox/lease.go", `for pause := time.Duration(0);`, `g.leaseSeenAt = time.Time{}; for pause := time.Duration(0);`},
@@ -137,6 +137,6 @@ var mergeMutations = []Mutation{
 		{"internal/conflict/wait.go", `waited = time.Since(startedAt)`, `_ = startedAt`},
 	}},
 	{"absorb-loses-to-flushes", scenarios, "TestAbsorbIsNotStarvedByFlushes", []Edit{
-		{"internal/partition/merge.go", `case hasLost && `, `case hasLost && false && `},
+		{"internal/partition/maintenance/merge.go", `case hasLost && `, `case hasLost && false && `},
 	}},
 }

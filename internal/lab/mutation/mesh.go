@@ -29,9 +29,6 @@ var meshMutations = []Mutation{
 	{"move-leaves-queue-at-former-owner", scenarios, "TestFormerOwnerReturnsQueuedRequestToItsCaller", []Edit{
 		{peerPackage + "/route.go", `len(r.writes) > 0 || `, ``},
 	}},
-	{"move-ignores-legacy-owner", placementPackage, "TestLegacyMemberKeepsItsUnits", []Edit{
-		{placementPackage + "/table.go", `hashed.IsLegacy() {`, `false {`},
-	}},
 	{"move-returns-to-flapping-member", placementPackage, "TestFlappingMemberStopsGettingUnits", []Edit{
 		{placementPackage + "/health.go", `backoffFactor*h.duration`, `h.duration`},
 	}},
@@ -40,7 +37,7 @@ var meshMutations = []Mutation{
 	}},
 	{"move-follows-common-store-delay", meshPackage, "TestFaultOfWholeFleetMovesNothing", []Edit{
 		{placementPackage + "/health.go", `storeDelayRatio*peerDelay`, `0*peerDelay`},
-		{meshPackage + "/probe.go", `result.hasPeerDelay = m.requestProbes(ctx, uint64(slot)) == nil`, `result.hasPeerDelay = true`},
+		{meshPackage + "/probe.go", `result.hasPeerDelay = f.requestProbes(ctx, uint64(slot)) == nil`, `result.hasPeerDelay = true`},
 	}},
 	{"mesh-accepts-any-server", tlsnetPackage, "TestServerWithAnotherKeyReceivesNoRequest", []Edit{
 		{tlsnetPackage + "/client.go", `if key != target.Key {`, `if false && key != target.Key {`},

@@ -21,7 +21,7 @@ var modelMutations = []Mutation{
 		{"internal/txn/append.go", `RunParallel(ctx, len(appends),`, `RunParallel(ctx, 0,`},
 	}},
 	{"prewrite-ignores-committed-appends", scenarios, "TestAppendSortsAfterAcknowledgedAppend", []Edit{
-		{"internal/txn/append.go", `a.raiseMinTimestamp(bound + 1)`, `_ = bound`},
+		{"internal/txn/append.go", `a.minTimestamp.RaiseValue(bound + 1)`, `_ = bound`},
 	}},
 	{"skip-push", scenarios, "TestSnapshotPushesPendingWriter", []Edit{
 		{"internal/conflict/status.go", `|| view.Clock >= timestamp {`, `|| true {`},
@@ -42,7 +42,7 @@ var modelMutations = []Mutation{
 		{"internal/delivery/direct/direct.go", `return current.Head.FindOutcome(p.Request).Code != head.CodeNotApplied`, `if p.Request.Kind == head.KindCommit && !p.MayApply() { p.SetOutcome(head.Outcome{Code: head.CodeWrongRange}, current); return true }; return current.Head.FindOutcome(p.Request).Code != head.CodeNotApplied`},
 	}},
 	{"treat-timeout-as-loss", scenarios, "TestCleanupAfterUnknownOutcomeKeepsCommittedData", []Edit{
-		{"internal/txn/commit.go", `a.isInDoubt = submission.MayApply()`, `a.isInDoubt = false`},
+		{"internal/txn/commit.go", `getStateAfterError(submission.MayApply())`, `getStateAfterError(false)`},
 	}},
 	{"skip-watermark-check-of-commit", scenarios, "TestPausedWriterResumesAfterAbortRecordIsPruned", []Edit{
 		{"internal/format/head/apply.go", `status == nil && r.Owner.BaseRevision < h.LowWatermark`, `status == nil && r.Owner.BaseRevision < h.LowWatermark && (r.Kind != KindCommit || slices.ContainsFunc(h.History, func(e tree.Entry) bool { return e.Transaction == r.Owner.ID }))`},
@@ -51,10 +51,10 @@ var modelMutations = []Mutation{
 		{"internal/format/head/apply.go", `if r.BaseRevision < h.LowWatermark {`, `if r.BaseRevision < h.LowWatermark && (r.Kind != KindPrewrite || h.FindIntent(r.Owner.ID) != nil) {`},
 	}},
 	{"treat-watermark-as-abort", scenarios, "TestCommittedStatusOutlivesWatermarkWhileOwnerIsInDoubt", []Edit{
-		{"internal/txn/commit.go", `result.Code == head.CodeBelowWatermark || submission.MayApply()`, `result.Code != head.CodeBelowWatermark && submission.MayApply()`},
+		{"internal/txn/state.go", `outcome.Code == head.CodeBelowWatermark || mayApply`, `outcome.Code != head.CodeBelowWatermark && mayApply`},
 	}},
 	{"ignore-participant-clocks", scenarios, "TestCommitTimestampIsAboveParticipantClocks", []Edit{
-		{"internal/txn/prewrite.go", `a.raiseMinTimestamp(result.MinTimestamp)`, ``},
+		{"internal/txn/prewrite.go", `a.minTimestamp.RaiseValue(result.MinTimestamp)`, ``},
 	}},
 	{"release-read-lock-without-clock", scenarios, "TestWriteIsOrderedAfterCommittedReadLock", []Edit{
 		{"internal/format/head/intent.go", `if status.State == StateCommitted {`, `if status.State == StateCommitted && len(in.Writes) > 0 {`},

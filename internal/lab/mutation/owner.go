@@ -82,7 +82,7 @@ var ownerMutations = []Mutation{
 		{peerPackage + "/route.go", `case p.IsUnattended:`, `case false:`},
 	}},
 	{"owner-partial-view-is-absorbed", scenarios, "TestWriterFinishesMergeOfWhichItHasOnlyAPartialView", []Edit{
-		{"internal/partition/merge.go", `case frozen.IsPartial()`, `case false`},
+		{"internal/partition/maintenance/merge.go", `case frozen.IsPartial()`, `case false`},
 	}},
 	{"owner-partial-view-serves-all-keys", scenarios, "TestReadSeesIntentThatItsFirstPartialViewOmits", []Edit{
 		{partialViewFile, `v.IntentKeys.ContainsRange(keys)`, `true`},

@@ -4,14 +4,35 @@ const removalTests = "internal/engine/removal"
 
 // removalMutations break range deletion, erasure and retention.
 var removalMutations = []Mutation{
+	{"job-batch-skips-validation", "internal/jobs", "TestStalledCallCommitsNothingAfterItsJobHasFinished", []Edit{
+		{"internal/jobs/jobs.go", `err == nil && record.State != j.State`, `record.ID == ""`},
+	}},
+	{"job-accepts-other-scope", "internal/jobs", "TestJobRefusesReusedID", []Edit{
+		{"internal/jobs/start.go", `stored.ScopeDigest != expected.ScopeDigest`, `false`},
+	}},
+	{"import-starts-beside-removal", "internal/jobs", "TestImportFinishesRemovalThatStartsDuringItsCheck", []Edit{
+		{"internal/jobs/start.go", `!j.Kind.IsRemoval()`, `false`},
+	}},
+	{"job-supersedes-no-restore", removalTests, "TestResumedRestoreWritesNoDroppedValue", []Edit{
+		{"internal/jobs/start.go", `= StateSuperseded, j.ID`, `= StateRunning, j.ID`},
+	}},
+	{"cutoff-misses-earlier-commit", removalTests, "TestCutoffCoversEarlierCommitOfClockAhead", []Edit{
+		{"internal/jobs/start.go", `RequireCommitAfter(minCutoff)`, `RequireCommitAfter(0 * minCutoff)`},
+	}},
+	{"removal-deletes-later-value", removalTests, "TestResumedRemovalKeepsExactlyTheRecordsAboveItsCutoff", []Edit{
+		{"internal/engine/removal/batch.go", `value.Timestamp <= b.cutoff`, `true`},
+	}},
+	{"erasure-purges-later-version", removalTests, "TestErasureKeepsAndReportsRecordThatWasRewrittenAboveItsCutoff", []Edit{
+		{"internal/jobs/recordremoval/range_erase.go", `manifestPurge.Ranges = cutoff,`, `manifestPurge.Ranges = purge.MaxTimestamp,`},
+	}},
+	{"erasure-keeps-manifest-of-backfill", removalTests, "TestErasureCoversIndexThatIsBuiltAboveItsCutoff", []Edit{
+		{"internal/jobs/recordremoval/range_erase.go", `version.Timestamp > c.cutoff &&`, `false &&`},
+	}},
+	{"erasure-keeps-its-scope", removalTests, "TestOperatorResumesErasureWithoutItsArguments", []Edit{
+		{"internal/engine/removal/job.go", `!record.Kind.IsErasure()`, `true`},
+	}},
 	{"removal-resends-erased-key", removalTests, "TestDelayedPrewriteOfRemovalNamesNoErasedEntry", []Edit{
-		{"internal/engine/removal/erase.go", `last.MarkErasable()`, ``},
-	}},
-	{"removal-deletes-later-value", removalTests, "TestStalledRemovalKeepsCommitsAfterItsRepetition", []Edit{
-		{"internal/engine/removal/deletion.go", `return search.pendingKey != "", err`, `return true, err`},
-	}},
-	{"removal-keeps-overwritten-value", removalTests, "TestErasureCoversValueThatIsOverwrittenDuringIt", []Edit{
-		{"internal/engine/removal/pending_keys.go", `s.maxDeletionTimestamp = changes.deletionTimestamp`, ``},
+		{"internal/jobs/step.go", `last.MarkErasable()`, ``},
 	}},
 	{"erasure-schedules-no-sweep", scenarios, "TestNodeStoredAfterErasureIsSweptWithoutOperator", []Edit{
 		{"internal/engine/removal/erase.go", `ScheduleSweeps(ctx, starts)`, `ScheduleSweeps(ctx, starts[:0])`},
@@ -60,7 +81,7 @@ var removalMutations = []Mutation{
 		{"internal/engine/removal/settle.go", `len(view.GetUncreatedLinks()) > 0`, `false`},
 	}},
 	{"erasure-skips-trimmed-entries", removalTests, "TestErasureReachesTrimmedEntryInReplacedNode", []Edit{
-		{"table/range_erase.go", `if timestamp != 0 {`, `if false {`},
+		{"internal/jobs/recordremoval/range_erase.go", `if timestamp != 0 {`, `if false {`},
 	}},
 	{"erasure-keeps-inherited-rejection", removalTests, "TestErasureRemovesRejectionsThatOtherHeadsHaveInherited", []Edit{
 		{"internal/engine/removal/settle.go", `conflict.HasRejectionOf(view, keys)`, `false`},
@@ -87,7 +108,7 @@ var removalMutations = []Mutation{
 		{"internal/format/head/separator.go", `len(element) > maxSharedElementSize`, `len(element) > 1000*maxSharedElementSize`},
 	}},
 	{"marker-has-bytes", removalTests, "TestStoredBytesLevelOffUnderRetention", []Edit{
-		{"internal/partition/reclaim.go", `[]byte{}, eTag`, `[]byte("LG\x02X\x00\xa7\xe8\x0e\xf7"), eTag`},
+		{"internal/partition/objects/reclaim.go", `[]byte{}, eTag`, `[]byte("LG\x02X\x00\xa7\xe8\x0e\xf7"), eTag`},
 	}},
 	{"range-deletion-passes-validation", scenarios, "TestRangeDeletionInvalidatesRead", []Edit{
 		{"internal/format/head/versions.go", `h.RangeDeletions.hasUnseenDeletion(&read) || `, ``},
@@ -132,16 +153,16 @@ var removalMutations = []Mutation{
 		{"internal/partition/sweep/ranges.go", `append(copiedStarts, start)`, `copiedStarts`},
 	}},
 	{"late-flush-keeps-its-nodes", scenarios, "TestFlushWithUnknownOutcomeReclaimsItsNodes", []Edit{
-		{"internal/partition/maintenance.go", `m.SweepListedObjects != nil`, `false`},
+		{"internal/partition/maintenance/edit.go", `s.SweepListedObjects != nil`, `false`},
 	}},
 	{"merge-freezes-with-stale-nodes", scenarios, "TestMergeReclaimsErasedValuesBeforeFreeze", []Edit{
-		{"internal/partition/merge.go", ` && current.TreeVersion == views[index].TreeVersion`, ``},
+		{"internal/partition/maintenance/edit.go", ` && current.TreeVersion == views[index].TreeVersion`, ``},
 	}},
 	{"failed-upload-keeps-its-nodes", scenarios, "TestCancelledEditReclaimsErasedValues", []Edit{
-		{"internal/partition/maintenance.go", "m.discardNodes(ctx, view, ids)\n\t\treturn", `return`},
+		{"internal/partition/maintenance/edit.go", "s.discardNodes(ctx, view, ids)\n\t\treturn", `return`},
 	}},
 	{"cancelled-edit-keeps-its-nodes", scenarios, "TestCancelledEditReclaimsErasedValues", []Edit{
-		{"internal/partition/maintenance.go", `m.startLoggedTask("reclaim", view, reclaim)`, ``},
+		{"internal/partition/maintenance/edit.go", `s.StartLoggedTask("reclaim", view, reclaim)`, ``},
 	}},
 	{"purged-tombstone-passes-validation", scenarios, "TestPausedTransactionCannotCopyErasedValue", []Edit{
 		{"internal/format/head/versions.go", ` || h.HistoryFloors.hidesChange(&read)`, ``},
@@ -162,13 +183,13 @@ var removalMutations = []Mutation{
 		{"internal/engine/removal/erase.go", `r.resolver.ForgetRequests(ctx, view, part)`, `view, nil`},
 	}},
 	{"erasure-removes-manifests-first", removalTests, "TestInterruptedErasureCanBeRepeated", []Edit{
-		{"table/range_erase.go", `entryPurges, []head.Purge{newPurge(timestamp)}`, `[]head.Purge{newPurge(timestamp)}, entryPurges`},
+		{"internal/jobs/recordremoval/range_erase.go", `entryPurges, recordPurges)`, `recordPurges, entryPurges)`},
 	}},
 	{"erasure-trusts-missing-manifest", "admin", "TestStoredFormatsAreReadable", []Edit{
-		{"table/range_erase.go", `c.unlistedIndexes[index.stored.ID] = index`, ``},
+		{"internal/jobs/recordremoval/range_erase.go", `c.unlistedIndexes[index.Stored.ID] = index`, ``},
 	}},
 	{"paused-drop-deletes-new-table", removalTests, "TestPausedDropKeepsRecreatedTable", []Edit{
-		{"table/drop.go", `return errDropFinished`, ``},
+		{"internal/jobs/schema/drop.go", `return errDropFinished`, ``},
 	}},
 	{"expiry-trusts-one-clock", removalTests, "TestOneWrongClockExpiresNothing", []Edit{
 		{"internal/engine/removal/retention.go", `now.Add(-age)`, `r.partitions.Store.GetLatestTime().In(now.Location()).Add(-age)`},
@@ -180,7 +201,19 @@ var removalMutations = []Mutation{
 		{"internal/format/compaction/purge.go", `current.key == retainedKey`, `current.key == retainedKey && false`},
 	}},
 	{"trim-removes-last-expired-event", removalTests, "TestFeedFailsOnlyIfItHasMissedAnExpiredEvent", []Edit{
-		{"internal/format/compaction/purge.go", `, s.isLastExpiredEvent(items[index:])`, ``},
+		{"internal/format/compaction/purge.go", `, s.startsStream(items[index:])`, ``},
+	}},
+	{"position-needs-no-earlier-version", removalTests, "TestMovedLogReportsRemovalsOnEveryRoute", []Edit{
+		{"internal/read/position.go", `isAfterRead || isIntent ||`, `isAfterRead || isIntent || true ||`},
+	}},
+	{"tenant-import-stores-no-gap", removalTests, "TestMovedLogReportsRemovalsOnEveryRoute", []Edit{
+		{"internal/transfer/streams.go", `gap != "" && gap != stored.Gap`, `gap != "" && false`},
+	}},
+	{"erasure-keeps-start-keys", removalTests, "TestErasureLeavesNoIdentifierInStartKeyOrObjectName", []Edit{
+		{"internal/format/head/retired.go", `p.Removal != RemovalErased ||`, `true ||`},
+	}},
+	{"instance-publishes-erased-start-key", removalTests, "TestErasureRemovesStartKeysOfRandomLayouts", []Edit{
+		{"internal/partition/directory/erase.go", `stored.revision < owner.stored.revision`, `true`},
 	}},
 	{"merge-drops-range-deletions", "internal/lab/sim", "TestRemovals", []Edit{
 		{"internal/format/head/merge.go", `slices.Concat(h.RangeDeletions, upper.RangeDeletions)`, `h.RangeDeletions`},

@@ -1,8 +1,8 @@
 package mutation
 
 const (
-	reclaimFile = "internal/partition/reclaim.go"
-	installFile = "internal/partition/maintenance.go"
+	reclaimFile = "internal/partition/objects/reclaim.go"
+	installFile = "internal/partition/maintenance/edit.go"
 )
 
 // reuseMutations break the rules for writing a node over a replaced one.
@@ -14,10 +14,10 @@ var reuseMutations = []Mutation{
 		{reclaimFile, `node.ID.BaseRevision >= horizon:`, `false:`},
 	}},
 	{"reuse-leaves-garbage-entry", scenarios, "TestLateReclamationKeepsNodeInReusedObject", []Edit{
-		{installFile, `edit.Reclaimed = append(edit.Reclaimed, spares[node.ID.ReusedSlot].id)`, ``},
+		{installFile, `edit.Reclaimed = append(edit.Reclaimed, spares[node.ID.ReusedSlot].ID)`, ``},
 	}},
 	{"reuse-ignores-lost-spare", scenarios, "TestFlushSucceedsAfterItsSpareWasReclaimed", []Edit{
-		{"internal/partition/objects.go", `if err != nil || !isOwn {`, `if err != nil && !isOwn {`},
+		{"internal/partition/objects/objects.go", `if err != nil || !isOwn {`, `if err != nil && !isOwn {`},
 	}},
 	{"reuse-forgets-undecided-node", scenarios, "TestNodeOfKilledFlushInReusedObjectIsReclaimed", []Edit{
 		{reclaimFile, `return false, 0, nil // An unreadable`, `return true, 0, nil // An unreadable`},

@@ -5,14 +5,8 @@ var storeMutations = []Mutation{
 	{"read-converts-legacy-head", scenarios, "TestReadsDoNotConvertLegacyDatabase", []Edit{
 		{"internal/partition/directory/descriptor.go", `client.SetWriteGate(format.checkPut)`, ``},
 	}},
-	{"read-assumes-clock-beside-legacy-writer", scenarios, "TestCanaryBesideLegacyWriterFailsUntilUpgradeIsFinal", []Edit{
-		{"internal/partition/clock.go", `directory.HasObservation(ctx)`, `m.Directory.Format.IsUpgradePending()`},
-	}},
-	{"export-ignores-legacy-writer", scenarios, "TestExportBesideLegacyWriterLacksTrailer", []Edit{
-		{"internal/partition/directory/observation.go", `!maps.Equal(eTags, o.eTags)`, `!maps.Equal(eTags, eTags)`},
-	}},
 	{"write-finalizes-upgrade", scenarios, "TestIdleLegacyDatabaseKeepsItsFormatUntilUpgradeIsFinal", []Edit{
-		{"internal/txn/run.go", `Format.RequireCurrentFormat(ctx)`, `Format.FinalizeUpgrade(ctx)`},
+		{"internal/partition/directory/upgrade.go", `return errReadOnlyFormat`, `return f.AdvanceStage(ctx, StageMigrating)`},
 	}},
 	{"rejected-probe-passes", scenarios, "TestStoreIsProbedWhenWritePermissionArrives", []Edit{
 		{"internal/storeio/conditions.go", `c.isUnverified.Store(err != nil)`, ``},

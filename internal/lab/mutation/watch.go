@@ -14,7 +14,7 @@ var watchMutations = []Mutation{
 		{"internal/txn/timestamp.go", `return r.maxAcknowledged.GetValue()`, `return r.Settings.GetWallMicros() - 1`},
 	}},
 	{"wait-ignores-table-selection", "table", "TestWaitForChangeEndsOnlyWithWriteInItsQuery", []Edit{
-		{"table/wait.go", `r.layout.hasRecordKey`, `func(string) bool { return true }`},
+		{"table/wait.go", `r.layout.HasRecordKey`, `func(string) bool { return true }`},
 	}},
 	{"wait-selects-history-keys", "table", "TestWaitForChangeSeesFlushedDeletion", []Edit{
 		{"internal/format/head/versions.go", `key, _ := ParseHistoryKey(entry.Key)`, `key := entry.Key`},

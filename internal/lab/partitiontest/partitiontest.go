@@ -33,7 +33,7 @@ func CreateStore(t *testing.T, starts ...string) *faultstore.Store {
 	t.Cleanup(store.Close)
 	manager := OpenManager(t, store)
 	for _, start := range starts {
-		requireNoError(t, manager.SplitHead(t.Context(), LoadHead(t, manager, start), []string{keyrange.UserNamespace + start}))
+		requireNoError(t, manager.Maintenance.SplitHead(t.Context(), LoadHead(t, manager, start), []string{keyrange.UserNamespace + start}))
 		time.Sleep(8 * RoundTrip) // The directory is updated in the background.
 	}
 	return store

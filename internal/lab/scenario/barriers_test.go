@@ -146,7 +146,7 @@ func TestOwnerBarrierIgnoresFrozenHead(t *testing.T) {
 		waitForEntries := reader.startRangeRead(rangeReaders["ScanEntries"], ledger.Query{Start: "b"})
 		waitForChannel(c.t, "placement", placement.matched)
 		upper := c.loadHead("b")
-		go func() { _ = merger.getResolver().Partitions.MergeHead(c.t.Context(), upper) }()
+		go func() { _ = merger.getResolver().Partitions.Maintenance.MergeHead(c.t.Context(), upper) }()
 		c.waitForMatch(forward)
 		c.operator.commitValues("b=new")
 		c.operator.commitValues("c=new")

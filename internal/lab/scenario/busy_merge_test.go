@@ -9,6 +9,7 @@ import (
 	"github.com/nuvola-fleet/ledger"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
+	"github.com/nuvola-fleet/ledger/internal/lab/jobtest"
 	"github.com/nuvola-fleet/ledger/internal/lab/scenario"
 	"github.com/nuvola-fleet/ledger/internal/partition/sweep"
 )
@@ -17,7 +18,7 @@ import (
 func (i *instance) startBusyMerge(lowerKey, upperKey string) <-chan error {
 	lower, upper, result := i.loadView(makeInternalKey(lowerKey)), i.loadView(makeInternalKey(upperKey)), make(chan error, 1)
 	go func() {
-		result <- i.getResolver().Partitions.MergeBusyHead(i.t.Context(), lower, upper, time.Now().Add(time.Hour))
+		result <- i.getResolver().Partitions.Maintenance.MergeBusyHead(i.t.Context(), lower, upper, time.Now().Add(time.Hour))
 	}()
 	return result
 }
@@ -84,7 +85,7 @@ func TestErasureFindsNodesOfPreparedMerge(t *testing.T) {
 		c.waitForMatch(freeze)
 		merger.killProcess()
 		c.splitAt("d")
-		c.requireErasure(func() error { return c.operator.EraseKey(c.t.Context(), "d") })
+		c.requireErasure(func() error { return c.operator.EraseKey(c.t.Context(), "d", jobtest.WithNewID()) })
 	})
 }
 
@@ -171,7 +172,7 @@ func TestErasureDoesNotWaitForIntentOfOtherKeyInFormerOwner(t *testing.T) {
 		paused := c.openInstance(withLongExpiry, withDedicatedStatus).pauseBeforeFlip(putValues("a=" + largeValue))
 		ctx, cancel := context.WithTimeout(c.t.Context(), 5*time.Minute)
 		defer cancel()
-		c.requireErasure(func() error { return c.operator.EraseKey(ctx, "d") })
+		c.requireErasure(func() error { return c.operator.EraseKey(ctx, "d", jobtest.WithNewID()) })
 		paused.resumeFlip().requireCommit()
 		c.requireValues("a=" + largeValue)
 	})

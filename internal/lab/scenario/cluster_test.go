@@ -234,7 +234,7 @@ func (c *cluster) splitAt(separators ...string) {
 func (c *cluster) splitAtInternalKey(internalKey string) {
 	c.t.Helper()
 	view := c.operator.loadView(internalKey)
-	requireNoError(c.t, c.operator.getResolver().Partitions.SplitHead(c.t.Context(), view, []string{internalKey}))
+	requireNoError(c.t, c.operator.getResolver().Partitions.Maintenance.SplitHead(c.t.Context(), view, []string{internalKey}))
 	time.Sleep(8 * scenario.RoundTrip)
 	if start := c.operator.loadView(internalKey).Keys.Start; start != internalKey {
 		c.t.Fatalf("after the split, key %q is in the partition that starts at %q", internalKey, start)
@@ -243,7 +243,7 @@ func (c *cluster) splitAtInternalKey(internalKey string) {
 
 // flushView moves all of view's buffers into its trees.
 func (i *instance) flushView(view *partition.View) error {
-	return i.getResolver().Partitions.FlushHead(i.t.Context(), view, head.FlushPlan{Live: view.Live, History: view.History})
+	return i.getResolver().Partitions.Maintenance.FlushHead(i.t.Context(), view, head.FlushPlan{Live: view.Live, History: view.History})
 }
 
 // flushHead empties the buffers of key's head. The first flush can refill the history buffer.

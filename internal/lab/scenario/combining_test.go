@@ -12,6 +12,7 @@ import (
 	"github.com/nuvola-fleet/ledger"
 	"github.com/nuvola-fleet/ledger/internal/base/config"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
+	"github.com/nuvola-fleet/ledger/internal/lab/jobtest"
 	"github.com/nuvola-fleet/ledger/internal/lab/scenario"
 )
 
@@ -266,7 +267,7 @@ func TestErasureRemovesRequestsOfIdleOutbox(t *testing.T) {
 		var commit *call
 		c.postWithoutCombiner(func(writer *instance) { commit = writer.startTransaction(putValues("a=secret")) }).ReleaseRequests()
 		commit.requireCommit()
-		c.requireErasure(func() error { return c.operator.EraseKey(c.t.Context(), "a") })
+		c.requireErasure(func() error { return c.operator.EraseKey(c.t.Context(), "a", jobtest.WithNewID()) })
 	})
 }
 

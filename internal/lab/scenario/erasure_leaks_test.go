@@ -15,6 +15,7 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
 	"github.com/nuvola-fleet/ledger/internal/format/tree"
+	"github.com/nuvola-fleet/ledger/internal/lab/jobtest"
 	"github.com/nuvola-fleet/ledger/internal/lab/scenario"
 	"github.com/nuvola-fleet/ledger/internal/partition/bulk"
 	"github.com/nuvola-fleet/ledger/objectstore"
@@ -52,7 +53,7 @@ func TestNodeStoredAfterErasureIsSweptWithoutOperator(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			runScenario(t, threePartitions, func(c *cluster) {
 				suspended, eraser, startedAt := c.killFlusherOfSecret(), c.openInstance(), time.Now()
-				c.requireErasure(func() error { return eraser.EraseKey(c.t.Context(), "a") })
+				c.requireErasure(func() error { return eraser.EraseKey(c.t.Context(), "a", jobtest.WithNewID()) })
 				if test.isEraserClosed {
 					requireNoError(c.t, eraser.Close(c.t.Context()))
 				}
@@ -93,7 +94,7 @@ func TestErasureCoversLoadsThatCreatedNoDatabase(t *testing.T) {
 		requireNoError(t, importValue(store, "secret2"))
 
 		c := newCluster(t, store)
-		c.requireErasure(func() error { return c.operator.EraseKey(t.Context(), "a") })
+		c.requireErasure(func() error { return c.operator.EraseKey(t.Context(), "a", jobtest.WithNewID()) })
 		// The call of an instance whose database has been replaced.
 		requireNoError(t, bulk.ReclaimAbandonedLoads(t.Context(), c.operator.getResolver().Store, plan.DatabaseID))
 		c.requireValues("b=kept")
@@ -113,9 +114,9 @@ func TestErasureCompletesAndReportsVersionedBucket(t *testing.T) {
 		db, err := ledger.OpenDatabase(c.t.Context(), versionedStore{c.store})
 		requireNoError(c.t, err)
 		defer func() { requireNoError(c.t, db.Close(c.t.Context())) }()
-		requireErrorIs(c.t, db.EraseKey(c.t.Context(), "a"), ledger.ErrVersionedBucket)
-		requireErrorIs(c.t, db.EraseRange(c.t.Context(), ledger.KeyRange{Prefix: "b"}), ledger.ErrVersionedBucket)
-		requireErrorIs(c.t, idempotencyGroup.EraseParent(c.t.Context(), db, "acme"), ledger.ErrVersionedBucket)
+		requireErrorIs(c.t, db.EraseKey(c.t.Context(), "a", jobtest.WithNewID()), ledger.ErrVersionedBucket)
+		requireErrorIs(c.t, db.EraseRange(c.t.Context(), ledger.KeyRange{Prefix: "b"}, jobtest.WithNewID()), ledger.ErrVersionedBucket)
+		requireErrorIs(c.t, idempotencyGroup.EraseParent(c.t.Context(), db, "acme", jobtest.WithNewID()), ledger.ErrVersionedBucket)
 		c.requireNoSecret()
 	})
 }

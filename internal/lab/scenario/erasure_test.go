@@ -11,6 +11,7 @@ import (
 	"github.com/nuvola-fleet/ledger"
 	"github.com/nuvola-fleet/ledger/admin"
 	"github.com/nuvola-fleet/ledger/internal/base/config"
+	"github.com/nuvola-fleet/ledger/internal/lab/jobtest"
 	"github.com/nuvola-fleet/ledger/internal/lab/remnants"
 	"github.com/nuvola-fleet/ledger/internal/lab/scenario"
 	"github.com/nuvola-fleet/ledger/objectstore/memstore"
@@ -46,7 +47,7 @@ func (c *cluster) requireNoSecret() {
 }
 
 func (c *cluster) erasePrefix(prefix string) error {
-	return c.operator.EraseRange(c.t.Context(), ledger.KeyRange{Prefix: prefix})
+	return c.operator.EraseRange(c.t.Context(), ledger.KeyRange{Prefix: prefix}, jobtest.WithNewID())
 }
 
 // formatRemovals pages through the history of key, and returns each value or the cause of its absence.
@@ -71,7 +72,9 @@ func TestErasedVersionsAreReportedAndSurviveExport(t *testing.T) {
 		second := reader.commitValues("a=secret4")
 		reader.commitValues("a=rotated")
 		page := reader.listPage(ledger.Query{Prefix: "b/", Limit: 1}, "")
-		c.requireErasure(func() error { return errors.Join(c.erasePrefix("b/"), c.operator.EraseHistory(c.t.Context(), "a")) })
+		c.requireErasure(func() error {
+			return errors.Join(c.erasePrefix("b/"), c.operator.EraseHistory(c.t.Context(), "a", jobtest.WithNewID()))
+		})
 		_, err := reader.ListPage(c.t.Context(), ledger.Query{Prefix: "b/", Limit: 1}, page.Cursor)
 		requireErrorIs(c.t, err, ledger.ErrHistoryUnavailable)
 
@@ -100,7 +103,7 @@ func TestCachedHeadServesNoErasedValue(t *testing.T) {
 	runScenario(t, nil, func(c *cluster) {
 		reader := c.openInstance()
 		commit := reader.commitValues("a=secret")
-		c.requireErasure(func() error { return c.operator.EraseKey(c.t.Context(), "a") })
+		c.requireErasure(func() error { return c.operator.EraseKey(c.t.Context(), "a", jobtest.WithNewID()) })
 		_, err := reader.GetValue(c.t.Context(), "a", ledger.AsOf(commit.Timestamp))
 		requireErrorIs(c.t, err, ledger.ErrHistoryUnavailable)
 	})
@@ -140,10 +143,10 @@ func TestErasureFindsObjectsOfFormerOwners(t *testing.T) {
 		uploadAndDie()
 		c.splitAt("b", "c")
 		uploadAndDie()
-		requireNoError(c.t, c.operator.getResolver().Partitions.MergeHead(c.t.Context(), c.loadHead("c")))
+		requireNoError(c.t, c.operator.getResolver().Partitions.Maintenance.MergeHead(c.t.Context(), c.loadHead("c")))
 		c.operator.killProcess()
 		c.operator = c.openInstance()
-		c.requireErasure(func() error { return c.operator.EraseKey(c.t.Context(), "c") })
+		c.requireErasure(func() error { return c.operator.EraseKey(c.t.Context(), "c", jobtest.WithNewID()) })
 	})
 }
 
@@ -153,13 +156,13 @@ func TestErasureFindsNodesOfAbandonedAbsorb(t *testing.T) {
 		c.operator.commitValues("c=secret")
 		merger, upper := c.openInstance(), c.loadHead("c")
 		absorb := merger.SuspendRequests(c.matchHead(scenario.MethodPut, "b"))
-		go func() { _ = merger.getResolver().Partitions.MergeHead(c.t.Context(), upper) }() // It is killed.
+		go func() { _ = merger.getResolver().Partitions.Maintenance.MergeHead(c.t.Context(), upper) }() // It is killed.
 		c.waitForMatch(absorb)
 		merger.killProcess()
-		requireNoError(c.t, c.operator.getResolver().Partitions.MergeHead(c.t.Context(), c.loadHead("b")))
+		requireNoError(c.t, c.operator.getResolver().Partitions.Maintenance.MergeHead(c.t.Context(), c.loadHead("b")))
 		c.operator.killProcess()
 		c.operator = c.openInstance()
-		c.requireErasure(func() error { return c.operator.EraseKey(c.t.Context(), "c") })
+		c.requireErasure(func() error { return c.operator.EraseKey(c.t.Context(), "c", jobtest.WithNewID()) })
 	})
 }
 
@@ -170,7 +173,7 @@ func TestFlushThatResumesAfterErasureLeavesNothing(t *testing.T) {
 		view, suspended := flusher.loadView(makeInternalKey("a")), flusher.SuspendRequests(matchObjectPut)
 		go func() { flushed <- flusher.flushView(view) }()
 		c.waitForMatch(suspended)
-		c.requireErasure(func() error { return c.operator.EraseKey(c.t.Context(), "a") })
+		c.requireErasure(func() error { return c.operator.EraseKey(c.t.Context(), "a", jobtest.WithNewID()) })
 		suspended.ReleaseRequests()
 		requireNoError(c.t, waitForChannel(c.t, "flush", flushed))
 		c.requireNoSecret()

@@ -8,6 +8,7 @@ import (
 
 	"github.com/nuvola-fleet/ledger"
 	"github.com/nuvola-fleet/ledger/internal/base/config"
+	"github.com/nuvola-fleet/ledger/internal/lab/jobtest"
 	"github.com/nuvola-fleet/ledger/internal/lab/scenario"
 	"github.com/nuvola-fleet/ledger/internal/partition"
 )
@@ -19,7 +20,7 @@ func TestErasureCompactsBoundedCountOfHeads(t *testing.T) {
 		c.operator.commitValues(formatKeys("a/%02d/key=secret", headCount)...)
 		time.Sleep(time.Minute) // The directory gets all start keys.
 		eraser, result, peakCount := c.openInstance(), make(chan error, 1), 0
-		go func() { result <- eraser.EraseRange(c.t.Context(), ledger.KeyRange{Prefix: "a/"}) }()
+		go func() { result <- eraser.EraseRange(c.t.Context(), ledger.KeyRange{Prefix: "a/"}, jobtest.WithNewID()) }()
 		for len(result) == 0 {
 			peakCount = max(peakCount, len(slices.DeleteFunc(c.loadAllHeads(), func(view *partition.View) bool { return len(view.Head.Purges) == 0 })))
 		}

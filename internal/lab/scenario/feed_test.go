@@ -10,6 +10,7 @@ import (
 
 	"github.com/nuvola-fleet/ledger"
 	"github.com/nuvola-fleet/ledger/internal/base/config"
+	"github.com/nuvola-fleet/ledger/internal/lab/jobtest"
 	"github.com/nuvola-fleet/ledger/internal/lab/scenario"
 	"github.com/nuvola-fleet/ledger/internal/policy"
 )
@@ -117,12 +118,12 @@ func TestFeedReportsRemovedChanges(t *testing.T) {
 	runScenario(t, threePartitions, func(c *cluster) {
 		first := c.operator.commitValues("a=secret")
 		second := c.operator.commitValues("b1=secret", "c=1")
-		requireNoError(c.t, c.operator.EraseKey(c.t.Context(), "a"))
+		requireNoError(c.t, c.operator.EraseKey(c.t.Context(), "a", jobtest.WithNewID()))
 		_, err := c.operator.readFeed(ledger.FeedOptions{})
 		requireErrorIs(c.t, err, ledger.ErrHistoryUnavailable)
 		c.operator.requireFeed(ledger.FeedOptions{After: first.Timestamp}, "b1=secret c=1 a=<absent>")
 
-		requireNoError(c.t, c.operator.EraseRange(c.t.Context(), ledger.KeyRange{Prefix: "b"}))
+		requireNoError(c.t, c.operator.EraseRange(c.t.Context(), ledger.KeyRange{Prefix: "b"}, jobtest.WithNewID()))
 		_, err = c.operator.readFeed(ledger.FeedOptions{After: second.Timestamp})
 		requireErrorIs(c.t, err, ledger.ErrHistoryUnavailable)
 		sum := c.operator.requireFeed(ledger.FeedOptions{AcceptsRemovals: true}, "a=<absent> c=1 a=<absent>")

@@ -12,7 +12,7 @@ func TestFinalFailureRefusesDelayedFirstRequest(t *testing.T) {
 	runInBothPlacements(t, threePartitions, func(c *cluster) {
 		claimSlug := func(key, request string) error {
 			_, err := c.openInstance().RunTransaction(c.t.Context(), insertValue("a", key),
-				ledger.WithIdempotencyKey(key), ledger.WithRequestDigest([]byte(request)), ledger.WithFinalFailure())
+				ledger.WithIdempotencyKey(key), ledger.WithRequestDigest([]byte(request)))
 			return err
 		}
 		c.operator.commitValues("a=taken")

@@ -10,11 +10,11 @@ import (
 
 	"github.com/nuvola-fleet/ledger"
 	"github.com/nuvola-fleet/ledger/admin"
-	"github.com/nuvola-fleet/ledger/internal/format/codec"
+	"github.com/nuvola-fleet/ledger/internal/lab/jobtest"
 	"github.com/nuvola-fleet/ledger/objectstore/memstore"
 )
 
-// legacyFixture was written by the first release, and must not be regenerated. It has partitions
+// legacyFixture was written by version 0.1, and must not be regenerated. It has partitions
 // from b, b/m and c, the put b/plan=gold, and one addCharge per record of requireLegacyReplays.
 type legacyFixture struct {
 	Objects map[string][]byte `json:"objects"`
@@ -35,7 +35,7 @@ func runOnLegacyDatabase(t *testing.T, script func(c *cluster, export string), o
 	})
 }
 
-// runOnUpgradedDatabase finalizes the upgrade first. That converts no head.
+// runOnUpgradedDatabase finalizes the upgrade first.
 func runOnUpgradedDatabase(t *testing.T, script func(c *cluster, export string), options ...ledger.Option) {
 	runOnLegacyDatabase(t, func(c *cluster, export string) {
 		requireNoError(c.t, admin.FinalizeUpgrade(c.t.Context(), c.operator.DB))
@@ -43,12 +43,20 @@ func runOnUpgradedDatabase(t *testing.T, script func(c *cluster, export string),
 	}, options...)
 }
 
+func (c *cluster) declareLegacyPrefixes(prefixes ...string) {
+	c.t.Helper()
+	for _, prefix := range prefixes {
+		requireNoError(c.t, admin.DeclareLegacyIdempotencyPrefix(c.t.Context(), c.operator.DB, prefix))
+	}
+}
+
 // requireLegacyReplays repeats the calls of legacyFixture. Each key is its call's result, and says how the record is stored.
 func (c *cluster) requireLegacyReplays(hasTables bool) {
 	c.t.Helper()
+	c.declareLegacyPrefixes("a/", "b/", "c")
 	for _, run := range []closure{addCharge("again"), declineCharge, joinClosures(deleteKeysWithPrefix(""), addCharge("again"))} {
 		for _, pair := range [][2]string{{"c/", "intent"}, {"a/", "buffered"}, {"b/", "flushed"}, {"b/", "imported"}, {"", "unprefixed"}} {
-			c.operator.requireReplay(pair[1], run, withRecord(pair[0], pair[1], ledger.WithRequestDigest(nil), ledger.WithLegacyReplay())...)
+			c.operator.requireReplay(pair[1], run, withRecord(pair[0], pair[1], ledger.WithRequestDigest(nil))...)
 		}
 		if hasTables {
 			c.operator.requireReplay("parent", run, ledger.WithIdempotencyKey("parent"), idempotencyGroup.WithIdempotencyParent("acme"))
@@ -74,16 +82,6 @@ func TestLegacyPutIsNoIdempotencyRecord(t *testing.T) {
 	runOnUpgradedDatabase(t, func(c *cluster, _ string) {
 		c.operator.requireUnusedKey(withRecord("b/", "plan")...)
 		c.requireHistory("b/plan", "gold")
-	})
-}
-
-// The first release looks for the record in the head of prefix + key, and must not be able to read that.
-func TestIdempotentCallUpgradesHeadOfLegacyKey(t *testing.T) {
-	runOnUpgradedDatabase(t, func(c *cluster, _ string) {
-		name := c.getHeadName("b/new")
-		requireEqual(c.t, "version before", c.readAllObjects()[name][versionOffset], 1)
-		c.operator.requireUnusedKey(withRecord("b/", "new")...)
-		requireEqual(c.t, "version after", c.readAllObjects()[name][versionOffset], codec.FormatVersion)
 	})
 }
 
@@ -144,14 +142,15 @@ func TestLegacyIdempotencyRecordsReplayAfterRangeDeletion(t *testing.T) {
 		for index, database := range []*cluster{c, c.restoreExport(export, true), c.restoreExport(export, false)} {
 			hasTables := index < 2
 			database.operator.commitTransaction(joinClosures(deleteRange("a/b", "a/c"), deleteRange("b", "d")))
+			if database != c { // In a version 1 export, the line of b/plan has the same form as that of the record b/flushed.
+				database.operator.requireFailure(ledger.ErrIdempotencyKeyReused, addCharge("first"), withRecord("b/", "plan")...)
+				database.requireValues("a/charges=6")
+			}
 			database.requireLegacyReplays(hasTables)
 			database.ageDatabase()
 			database.requireLegacyReplays(hasTables)
 			if database == c {
 				database.operator.requireUnusedKey(withRecord("b/", "plan")...)
-			} else { // In a version 1 export, the line of b/plan has the same form as that of the record b/flushed.
-				database.operator.requireFailure(ledger.ErrIdempotencyKeyReused, addCharge("first"), withRecord("b/", "plan")...)
-				database.requireValues("a/charges=6")
 			}
 		}
 	})
@@ -173,7 +172,8 @@ func TestRetentionDestroysLegacyResultAndKeepsCallCommitted(t *testing.T) {
 		requireNoError(c.t, expirer.DeclareRetention("b/f", ledger.Retention{MaxAge: time.Minute}))
 		time.Sleep(time.Minute)
 		requireEqual(c.t, "stored results", c.countStoredResults("b/flushed"), 0)
-		c.operator.requireReplay("", addCharge("again"), withRecord("b/", "flushed", ledger.WithLegacyReplay())...)
+		c.declareLegacyPrefixes("b/")
+		c.operator.requireReplay("", addCharge("again"), withRecord("b/", "flushed")...)
 		c.requireValues("a/charges=6", "b/flushed="+absent)
 		c.requireIntact()
 	})
@@ -183,11 +183,11 @@ func TestErasureCoversLegacyIdempotencyRecordOnly(t *testing.T) {
 	runOnUpgradedDatabase(t, func(c *cluster, _ string) {
 		c.operator.commitTransaction(deleteRange("a/b", "a/c"))
 		for _, pair := range [][2]string{{"a/", "buffered"}, {"b/", "flushed"}, {"b/", "imported"}} {
-			requireNoError(c.t, c.operator.EraseIdempotencyRecord(c.t.Context(), withRecord(pair[0], pair[1])...))
+			requireNoError(c.t, c.operator.EraseIdempotencyRecord(c.t.Context(), append(withRecord(pair[0], pair[1]), jobtest.WithNewID())...))
 			requireEqual(c.t, "stored results", c.countStoredResults(pair[0]+pair[1]), 0)
 			c.operator.requireUnusedKey(withRecord(pair[0], pair[1])...)
 		}
-		requireNoError(c.t, c.operator.EraseIdempotencyRecord(c.t.Context(), withRecord("b/", "plan")...))
+		requireNoError(c.t, c.operator.EraseIdempotencyRecord(c.t.Context(), append(withRecord("b/", "plan"), jobtest.WithNewID())...))
 		c.requireValues("b/plan=gold")
 	})
 }

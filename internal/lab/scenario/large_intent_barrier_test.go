@@ -1,24 +1,38 @@
 package scenario_test
 
 import (
-	"errors"
 	"testing"
+	"time"
 
-	"github.com/nuvola-fleet/ledger/internal/delivery/peer"
-	"github.com/nuvola-fleet/ledger/internal/lab/knownbug"
+	"github.com/nuvola-fleet/ledger/internal/delivery/barrier"
+	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
+	"github.com/nuvola-fleet/ledger/internal/partition"
 )
 
-// The intent writes none of barrierKeys. Without the view of the release, a read continues with rounds and stored barriers.
+// The intent writes none of barrierKeys. Without the views of a barrier, a read continues with rounds and stored barriers.
 func TestReleaseOfBarrierReturnsViewBesideLargeIntent(t *testing.T) {
-	expectation := knownbug.ExpectFailure(t, "large-intent-disables-barriers")
-	runWithLargeIntent(t, func(l *largeIntent) {
-		view := l.loadHead("a")
-		l.caller.placeOwnerBarrier(view, 1)
-		_, err := l.caller.getResolver().Partitions.Peers.ReleaseBarriers(l.t.Context(), view.Keys.Start, 1)
-		if errors.Is(err, peer.ErrViewTooLarge) {
-			expectation.Errorf("ReleaseBarriers: %v, expected a view", err)
-		} else {
-			requireNoError(l.t, err)
-		}
-	})
+	for name, placed := range map[string]barrier.Barrier{
+		"keys":             {Keys: barrierKeys},
+		"commits":          {DelaysCommits: true},
+		"keys and commits": {Keys: barrierKeys, DelaysCommits: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runWithLargeIntent(t, func(l *largeIntent) {
+				l.caller.requireValues("a/250=old") // The owner loads the revision with the intent.
+				checkReply := func(view *partition.View, err error) {
+					requireNoError(l.t, err)
+					for _, keys := range placed.Keys {
+						requireEqual(l.t, "HasIntentsIn for the barrier's keys", view.HasIntentsIn(keys), true)
+					}
+					requireEqual(l.t, "HasIntentsIn for an omitted write", view.HasIntentsIn(keyrange.ForKey(makeInternalKey("a/250"))), false)
+				}
+				start, peers := l.loadHead("a").Keys.Start, l.caller.getResolver().Partitions.Peers
+				placed.ID, placed.Timeout = 1, time.Second
+				l.requireSmallReplies("a barrier", func() {
+					checkReply(peers.PlaceBarrier(l.t.Context(), start, placed))
+					checkReply(peers.ReleaseBarriers(l.t.Context(), start, placed.ID))
+				})
+			})
+		})
+	}
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
+	"github.com/nuvola-fleet/ledger/internal/lab/jobtest"
 	"github.com/nuvola-fleet/ledger/internal/lab/scenario"
 	"github.com/nuvola-fleet/ledger/objectstore"
 )
@@ -21,7 +22,7 @@ func TestMergeReclaimsErasedValuesBeforeFreeze(t *testing.T) {
 				nodePuts := merger.SuspendRequests(matchObjectPut)
 				merged := merger.startBusyMerge("a", "b")
 				c.waitForMatch(nodePuts)
-				c.requireErasure(func() error { return c.operator.EraseKey(c.t.Context(), key) })
+				c.requireErasure(func() error { return c.operator.EraseKey(c.t.Context(), key, jobtest.WithNewID()) })
 				freeze := merger.SuspendReplies(c.matchHead(scenario.MethodPut, "b"))
 				nodePuts.ReleaseRequests()
 				select {
@@ -57,13 +58,13 @@ func TestCancelledEditReclaimsErasedValues(t *testing.T) {
 				suspended := editor.SuspendRequests(matchObjectPut)
 				go func() {
 					if test.isMerge {
-						result <- manager.MergeBusyHead(ctx, lower, upper, time.Now().Add(time.Hour))
+						result <- manager.Maintenance.MergeBusyHead(ctx, lower, upper, time.Now().Add(time.Hour))
 					} else {
-						result <- manager.FlushHead(ctx, upper, head.FlushPlan{Live: upper.Live})
+						result <- manager.Maintenance.FlushHead(ctx, upper, head.FlushPlan{Live: upper.Live})
 					}
 				}()
 				c.waitForMatch(suspended)
-				c.requireErasure(func() error { return c.operator.EraseKey(c.t.Context(), "b") })
+				c.requireErasure(func() error { return c.operator.EraseKey(c.t.Context(), "b", jobtest.WithNewID()) })
 				for _, request := range editor.GetRequests(matchObjectPut) {
 					_ = editor.ReplayRequest(request) // A hedged copy fails its precondition.
 				}
@@ -105,13 +106,13 @@ func TestPausedEditStoresNoErasedValue(t *testing.T) {
 					suspended := editor.SuspendRequests(matchStep)
 					go func() {
 						if editName == "merge" {
-							result <- manager.MergeBusyHead(c.t.Context(), lower, upper, time.Now().Add(time.Hour))
+							result <- manager.Maintenance.MergeBusyHead(c.t.Context(), lower, upper, time.Now().Add(time.Hour))
 						} else {
 							result <- editor.flushView(upper)
 						}
 					}()
 					c.waitForMatch(suspended)
-					c.requireErasure(func() error { return c.operator.EraseKey(c.t.Context(), "b") })
+					c.requireErasure(func() error { return c.operator.EraseKey(c.t.Context(), "b", jobtest.WithNewID()) })
 					suspended.ReleaseRequests()
 					requireNoError(c.t, waitForChannel(c.t, "edit", result))
 					c.requireNoSecret()

@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"github.com/nuvola-fleet/ledger/admin"
-	"github.com/nuvola-fleet/ledger/internal/lab/knownbug"
+	"github.com/nuvola-fleet/ledger/internal/lab/jobtest"
 	"github.com/nuvola-fleet/ledger/internal/lab/scenario"
 	"github.com/nuvola-fleet/ledger/objectstore"
 	"github.com/nuvola-fleet/ledger/objectstore/memstore"
@@ -44,7 +44,7 @@ func TestLoadStoredAfterErasureIsRemoved(t *testing.T) {
 				requireErrorIs(t, err, objectstore.ErrRejected)
 				c := newCluster(t, store)
 				c.operator.commitValues("a=secret")
-				c.requireErasure(func() error { return c.operator.EraseKey(t.Context(), "a") })
+				c.requireErasure(func() error { return c.operator.EraseKey(t.Context(), "a", jobtest.WithNewID()) })
 				upload.ReleaseRequests()
 				c.requireErasure(func() error {
 					removeUpload(c)
@@ -73,46 +73,60 @@ func TestIntentStoredAfterErasureIsRemoved(t *testing.T) {
 	}
 }
 
-func TestFullGarbageCollectionRemovesLateMailboxCall(t *testing.T) {
+func TestMailboxCallStoredAfterErasureIsRemoved(t *testing.T) {
+	for name, removeCall := range lateUploadRemovals {
+		t.Run(name, func(t *testing.T) { checkLateMailboxCall(t, removeCall) })
+	}
+}
+
+func checkLateMailboxCall(t *testing.T, removeCall func(*cluster)) {
 	runCutScenario(t, func(f *cutFleet) {
 		f.caller.commitValues("a/erased=secret")
 		posting := f.caller.GetRequests(func(request scenario.Request) bool { return matchPut(request) && matchMailboxSlot(request) })[0]
 		f.stopLoops()
 		f.setCut(false)
-		f.requireErasure(func() error { return f.operator.EraseKey(f.t.Context(), "a/erased") })
+		f.requireErasure(func() error { return f.operator.EraseKey(f.t.Context(), "a/erased", jobtest.WithNewID()) })
 		// A caller that was paused before it got the reply posts its call again.
 		slot, err := f.store.GetObject(f.t.Context(), posting.Name, objectstore.NoETag)
 		requireNoError(f.t, err)
 		posting.ETag = slot.ETag
 		requireNoError(f.t, f.caller.ReplayRequest(posting))
-		if bug, found := knownbug.ExpectFailure(f.t, "late-upload"), f.searchStore().ObjectNames; len(found) > 0 {
-			bug.Errorf("objects=%v, expected none with a secret", found)
-		}
-		f.requireErasure(func() error {
-			f.collectGarbage()
-			return nil
-		})
+		f.requireLateUploadRemoval(removeCall)
 	})
 }
 
-// A process of an earlier release reserves no name.
-func TestStoreHasNoValueAfterItsErasure(t *testing.T) {
-	runScenario(t, nil, func(c *cluster) {
-		bug, upload := knownbug.ExpectFailure(c.t, "late-upload"), c.killFlusherOfSecret()
-		c.requireErasure(func() error { return c.operator.EraseKey(c.t.Context(), "a") })
-		upload.ReleaseRequests()
-		if found := c.searchStore().ObjectNames; len(found) > 0 {
-			bug.Errorf("objects=%v, expected none with a secret", found)
-		}
-		c.collectGarbage()
-		c.requireNoSecret()
-	})
+// requireLateUploadRemoval requires a secret in the store, and none after removeUpload.
+func (c *cluster) requireLateUploadRemoval(removeUpload func(*cluster)) {
+	c.t.Helper()
+	if len(c.searchStore().ObjectNames) == 0 {
+		c.t.Fatal("no object has a secret, expected the late upload")
+	}
+	removeUpload(c)
+	c.requireNoSecret()
+}
+
+func TestUploadOfAnyDelayIsRemovedWithoutOperator(t *testing.T) {
+	for delayDayCount, removalDayCount := range map[int]int{0: 1, 3: 4, 100: 33} {
+		runScenario(t, nil, func(c *cluster) {
+			serveReads := func(dayCount int) {
+				for range 2 * dayCount {
+					c.operator.requireValues("a=" + absent)
+					time.Sleep(12 * time.Hour)
+				}
+			}
+			upload := c.killFlusherOfSecret()
+			c.requireErasure(func() error { return c.operator.EraseKey(c.t.Context(), "a", jobtest.WithNewID()) })
+			serveReads(delayDayCount)
+			upload.ReleaseRequests()
+			c.requireLateUploadRemoval(func(*cluster) { serveReads(removalDayCount) })
+		})
+	}
 }
 
 func TestInstanceThatOnlyReadsRunsScheduledSweep(t *testing.T) {
 	runScenario(t, nil, func(c *cluster) {
 		upload, eraser := c.killFlusherOfSecret(), c.openInstance()
-		c.requireErasure(func() error { return eraser.EraseKey(c.t.Context(), "a") })
+		c.requireErasure(func() error { return eraser.EraseKey(c.t.Context(), "a", jobtest.WithNewID()) })
 		requireNoError(c.t, eraser.Close(c.t.Context()))
 		upload.ReleaseRequests()
 		c.requireErasure(func() error {

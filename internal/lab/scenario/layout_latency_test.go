@@ -71,7 +71,7 @@ func TestSplitOfBusyHeadDelaysWritesByOneRoundTripAndCreatesEachHeadOnce(t *test
 		runOpenLoop(f.members, 10*time.Millisecond, time.Second, putKeysBelow("a", "b"))
 		result := make(chan error, 1)
 		time.AfterFunc(time.Second, func() {
-			result <- owner.getResolver().Partitions.SplitHead(c.t.Context(), c.loadHead("a"), []string{makeInternalKey("b")})
+			result <- owner.getResolver().Partitions.Maintenance.SplitHead(c.t.Context(), c.loadHead("a"), []string{makeInternalKey("b")})
 		})
 		latencies := runOpenLoop(f.members, 10*time.Millisecond, 2*time.Second, putKeysBelow("a", "b"))
 		requireNoError(c.t, <-result)

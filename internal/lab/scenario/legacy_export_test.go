@@ -8,6 +8,7 @@ import (
 
 	"github.com/nuvola-fleet/ledger"
 	"github.com/nuvola-fleet/ledger/admin"
+	"github.com/nuvola-fleet/ledger/internal/lab/jobtest"
 	"github.com/nuvola-fleet/ledger/objectstore/memstore"
 )
 
@@ -30,7 +31,7 @@ func TestIncrementThatReplacesDeletedLegacyRecordDeletesNothing(t *testing.T) {
 		report, err := admin.ExportRecords(c.t.Context(), c.operator.DB, &base, admin.ExportOptions{})
 		requireNoError(c.t, err)
 		c.operator.commitValues("b/new=1")
-		requireNoError(c.t, c.operator.EraseRange(c.t.Context(), ledger.KeyRange{Prefix: "b/"}))
+		requireNoError(c.t, c.operator.EraseRange(c.t.Context(), ledger.KeyRange{Prefix: "b/"}, jobtest.WithNewID()))
 		_, err = admin.ExportRecords(c.t.Context(), c.operator.DB, &increment, admin.ExportOptions{Since: report.Timestamp})
 		requireNoError(c.t, err)
 		live := newCluster(c.t, memstore.NewStore())

@@ -9,9 +9,7 @@ import (
 
 	"github.com/nuvola-fleet/ledger"
 	"github.com/nuvola-fleet/ledger/admin"
-	"github.com/nuvola-fleet/ledger/internal/engine"
-	"github.com/nuvola-fleet/ledger/internal/format/head"
-	"github.com/nuvola-fleet/ledger/internal/lab/knownbug"
+	"github.com/nuvola-fleet/ledger/internal/lab/jobtest"
 	"github.com/nuvola-fleet/ledger/objectstore/memstore"
 )
 
@@ -24,7 +22,7 @@ func (c *cluster) requireNoSecondCommit(prefix, key string) {
 	}
 }
 
-func TestLegacyValueReplaysOnlyForEqualCall(t *testing.T) {
+func TestLegacyValueReplaysOnlyUnderDeclaredPrefix(t *testing.T) {
 	runOnUpgradedDatabase(t, func(c *cluster, _ string) {
 		withResult := func(run closure) closure {
 			return func(tx *ledger.Tx) error {
@@ -46,30 +44,25 @@ func TestLegacyValueReplaysOnlyForEqualCall(t *testing.T) {
 		} {
 			c.operator.requireFailure(ledger.ErrIdempotencyKeyReused, run, withRecord("c/int", "ent")...)
 		}
-		c.operator.requireReplay("intent", joinClosures(addCharge("intent"), putValues("a/x=1")), withRecord("c/", "intent")...)
-		c.operator.requireReplay("flushed", addCharge("flushed"), withRecord("b/", "flushed")...)
-		c.operator.requireReplay("flushed", joinClosures(addCharge("flushed"), func(tx *ledger.Tx) error { // As package table writes a manifest.
-			engine.UnwrapHandle(tx).GetTransaction().AddAuxiliaryWrite(head.Write{Operation: head.OperationPut, Key: makeInternalKey("a/manifest")})
-			return nil
-		}), withRecord("b/", "flushed")...)
+		c.operator.requireFailure(ledger.ErrIdempotencyKeyReused, addCharge("flushed"), withRecord("b/", "flushed")...)
+		c.declareLegacyPrefixes("b", "c/i")
+		for _, database := range []*cluster{c, c.restoreExport(c.exportRecords(false), true), c.restoreExport(c.exportRecords(false), false)} {
+			database.operator.requireReplay("flushed", addCharge("again"), withRecord("b/", "flushed")...)
+			database.operator.requireFailure(ledger.ErrIdempotencyKeyReused, addCharge("intent"), withRecord("c/", "intent")...)
+		}
 		c.requireValues("a/charges=6", "a/x=1", "a/other="+absent)
 	})
 }
 
 // The export has an ordinary empty value, and a counter that the same transaction has written.
-func TestFirstCallCommitsBesideOrdinaryValueOfEqualLegacyTransaction(t *testing.T) {
+func TestOrdinaryValueOfEqualLegacyTransactionIsNotReplayed(t *testing.T) {
 	runScenario(t, nil, func(c *cluster) {
-		bug := knownbug.ExpectFailure(c.t, "first-release-key-drops-write")
 		restored := c.restoreExport(`{"ledger_export":{"version":1,"timestamp":2}}
 {"key":"a/charges","value":"1","timestamp":1,"transaction_id":"000000000000000000000001"}
 {"key":"a/invoice","value":"","timestamp":1,"transaction_id":"000000000000000000000001"}
 {"ledger_export_end":{"record_count":2}}`, true)
-		commit, err := restored.operator.RunTransaction(c.t.Context(), addCharge(""), withRecord("a/", "invoice")...)
-		if commit.IsReplay {
-			bug.Errorf("IsReplay=true, expected a commit or a refusal")
-		} else if !errors.Is(err, ledger.ErrIdempotencyKeyReused) {
-			requireNoError(c.t, err)
-		}
+		restored.operator.requireFailure(ledger.ErrIdempotencyKeyReused, addCharge(""), withRecord("a/", "invoice")...)
+		restored.requireValues("a/charges=1")
 	})
 }
 
@@ -149,7 +142,7 @@ func TestImportIntoExistingDatabaseKeepsDeletedLegacyRecord(t *testing.T) {
 		export := live.exportRecords(false)
 		for _, database := range []*cluster{live, c.restoreExport(export, true), c.restoreExport(export, false)} {
 			database.requireNoSecondCommit("b/", "flushed")
-			requireNoError(c.t, database.operator.EraseIdempotencyRecord(c.t.Context(), withRecord("b/", "flushed")...))
+			requireNoError(c.t, database.operator.EraseIdempotencyRecord(c.t.Context(), append(withRecord("b/", "flushed"), jobtest.WithNewID())...))
 			database.operator.requireUnusedKey(withRecord("b/", "flushed")...)
 		}
 	})

@@ -11,6 +11,7 @@ import (
 	"github.com/nuvola-fleet/ledger"
 	"github.com/nuvola-fleet/ledger/internal/delivery/peer/mailbox"
 	"github.com/nuvola-fleet/ledger/internal/delivery/peer/slicing"
+	"github.com/nuvola-fleet/ledger/internal/lab/jobtest"
 	"github.com/nuvola-fleet/ledger/internal/lab/scenario"
 )
 
@@ -150,7 +151,9 @@ func TestSlowErasureEndsWhileMailboxesAreOpen(t *testing.T) {
 		f.operator.DelayReplies(matchGet, time.Second)
 		ctx, cancel := context.WithTimeout(f.t.Context(), time.Minute)
 		defer cancel()
-		f.requireErasure(func() error { return f.operator.EraseRange(ctx, ledger.KeyRange{Prefix: "c/erased"}) })
+		f.requireErasure(func() error {
+			return f.operator.EraseRange(ctx, ledger.KeyRange{Prefix: "c/erased"}, jobtest.WithNewID())
+		})
 		stopLoops()
 	})
 }

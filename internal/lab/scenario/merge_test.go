@@ -15,7 +15,7 @@ import (
 )
 
 func (i *instance) mergeHead(key string) error {
-	return i.getResolver().Partitions.MergeHead(i.t.Context(), i.loadView(makeInternalKey(key)))
+	return i.getResolver().Partitions.Maintenance.MergeHead(i.t.Context(), i.loadView(makeInternalKey(key)))
 }
 
 // mergeHead merges the partition of key into its lower neighbor.
@@ -49,7 +49,7 @@ func (c *cluster) pauseMerge(key string, putCount int) *scenario.Rule {
 		putCount--
 		return putCount < 0
 	})
-	go func() { _ = merger.getResolver().Partitions.MergeHead(c.t.Context(), view) }() // It fails if the test ends first.
+	go func() { _ = merger.getResolver().Partitions.Maintenance.MergeHead(c.t.Context(), view) }() // It fails if the test ends first.
 	c.waitForMatch(rule)
 	c.requirePhase(view.Keys.Start, head.PhaseFrozen)
 	return rule
@@ -294,7 +294,7 @@ func (c *cluster) splitWithoutCreating() {
 	splitter, parentName := c.openInstance(), c.getHeadName("b")
 	splitter.SuspendRequests(func(request scenario.Request) bool { return matchPut(request) && request.Name != parentName })
 	separators := []string{makeInternalKey("c"), makeInternalKey("d")}
-	requireNoError(c.t, splitter.getResolver().Partitions.SplitHead(c.t.Context(), splitter.loadView(makeInternalKey("b")), separators))
+	requireNoError(c.t, splitter.getResolver().Partitions.Maintenance.SplitHead(c.t.Context(), splitter.loadView(makeInternalKey("b")), separators))
 }
 
 // The reader knows the head at c, and a revision of its parent from before the split.
@@ -324,7 +324,7 @@ func TestLateFreezeDoesNotFreezeAbsorber(t *testing.T) {
 	runScenario(t, threePartitions, func(c *cluster) {
 		stale := c.loadHead("c")
 		c.mergeHead("c")
-		requireNoError(c.t, c.operator.getResolver().Partitions.MergeHead(c.t.Context(), stale))
+		requireNoError(c.t, c.operator.getResolver().Partitions.Maintenance.MergeHead(c.t.Context(), stale))
 		c.requirePhase(makeInternalKey("b"), head.PhaseActive)
 	})
 }
@@ -411,7 +411,7 @@ func TestSplitAtFormerStartKeyCreatesAnotherHead(t *testing.T) {
 		c.mergeHead("b")
 		c.splitAt("a") // The new head has to inherit that it may contain former start keys.
 		c.operator.commitValues("b1=2")
-		requireNoError(c.t, c.operator.getResolver().Partitions.SplitHead(c.t.Context(), c.loadHead("b"), []string{makeInternalKey("b")}))
+		requireNoError(c.t, c.operator.getResolver().Partitions.Maintenance.SplitHead(c.t.Context(), c.loadHead("b"), []string{makeInternalKey("b")}))
 		requireEqual(c.t, "isLateCreationRefused", c.operator.ReplayRequest(creations[0]) != nil, true)
 		stale.commitTransaction(incrementValues("b1"))
 		requireEqual(c.t, "isSplit", c.getHeadName("a") != c.getHeadName("b1"), true)

@@ -9,6 +9,7 @@ import (
 	"github.com/nuvola-fleet/ledger"
 	"github.com/nuvola-fleet/ledger/admin"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
+	"github.com/nuvola-fleet/ledger/internal/lab/jobtest"
 )
 
 // overwriteTentativeAppend stores what an earlier release could: a committed append that is
@@ -73,7 +74,7 @@ func TestOperatorRepairsAppendThatReplacedLaterVersion(t *testing.T) {
 					c.requireHistory(key, "1", lost)
 
 					c.operator.commitValues(key + "/note=kept")
-					requireNoError(c.t, c.operator.EraseRange(c.t.Context(), ledger.KeyRange{Start: key, End: key + "\x01"}))
+					requireNoError(c.t, c.operator.EraseRange(c.t.Context(), ledger.KeyRange{Start: key, End: key + "\x01"}, jobtest.WithNewID()))
 					if lost != absent {
 						c.operator.commitValues(key + "=" + lost)
 					}

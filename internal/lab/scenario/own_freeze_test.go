@@ -22,7 +22,9 @@ func TestMergerDoesNotWaitForItselfBesideItsOwnWrites(t *testing.T) {
 					write.resumeFlip()
 				}
 			})
-			roundTripCount := measureRoundTrips(func() { requireNoError(c.t, merger.getResolver().Partitions.MergeHead(c.t.Context(), view)) })
+			roundTripCount := measureRoundTrips(func() {
+				requireNoError(c.t, merger.getResolver().Partitions.Maintenance.MergeHead(c.t.Context(), view))
+			})
 			requireAtMost(c.t, "roundTripCount", roundTripCount, 8)
 			for _, write := range writes {
 				write.requireCommit()

@@ -1,10 +1,14 @@
 package scenario_test
 
 import (
+	"context"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
+	"github.com/nuvola-fleet/ledger"
+	"github.com/nuvola-fleet/ledger/internal/base/config"
 	"github.com/nuvola-fleet/ledger/internal/lab/scenario"
 	"github.com/nuvola-fleet/ledger/internal/policy"
 )
@@ -130,8 +134,16 @@ func TestJoiningInstanceReadsFewHeadsFromStore(t *testing.T) {
 	runScenario(t, threePartitions, func(c *cluster) {
 		f := c.openFleet(1)
 		c.operator.commitValues("a=1")
-		joiner := f.openMember()
-		joining := joiner.SuspendRequests(matchPut)
+		joiner := &instance{Connection: scenario.NewConnection(c.store), t: c.t}
+		joining := joiner.SuspendRequests(func(request scenario.Request) bool {
+			return matchPut(request) && strings.Contains(request.Name, "/members/")
+		})
+		ctx, cancel := context.WithTimeout(c.t.Context(), 10*scenario.RoundTrip) // It ends the wait for the fleet's time.
+		defer cancel()
+		var err error
+		joiner.DB, err = ledger.OpenDatabase(ctx, joiner.Connection, func(settings *config.Config) { settings.Peers = f.network.AddNode() })
+		requireNoError(c.t, err)
+		defer func() { requireNoError(c.t, joiner.Close(c.t.Context())) }()
 		var results []<-chan string
 		for range 100 {
 			results = append(results, joiner.startReading("a"))

@@ -79,7 +79,7 @@ func TestOnlyOwnerTakesOverMerge(t *testing.T) {
 		owner, caller := f.selectRoles("b")
 		merger, view := c.openInstance(), c.loadHead("b")
 		absorb := merger.SuspendRequests(c.matchHead(scenario.MethodPut, "a"))
-		go func() { _ = merger.getResolver().Partitions.MergeHead(c.t.Context(), view) }() // It ends with the test.
+		go func() { _ = merger.getResolver().Partitions.Maintenance.MergeHead(c.t.Context(), view) }() // It ends with the test.
 		c.waitForMatch(absorb)
 		caller.commitValues("b2=1")
 		owner.requireEvent("maintenance:merge")

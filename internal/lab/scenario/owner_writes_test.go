@@ -243,7 +243,7 @@ func TestWriterFinishesMergeOfWhichItHasOnlyAPartialView(t *testing.T) {
 		_, caller := f.selectRoles("b")
 		merger, view := c.openInstance(), c.loadHead("b")
 		absorb := merger.SuspendRequests(c.matchHead(scenario.MethodPut, "a"))
-		go func() { _ = merger.getResolver().Partitions.MergeHead(c.t.Context(), view) }() // It ends with the test.
+		go func() { _ = merger.getResolver().Partitions.Maintenance.MergeHead(c.t.Context(), view) }() // It ends with the test.
 		c.waitForMatch(absorb)
 		// The caller is left without an owner after that one has refused the request.
 		refusal := caller.suspendCallReplies("written")
@@ -302,7 +302,7 @@ func TestPlanReplacesOutdatedHeads(t *testing.T) {
 				splitter, view := c.openInstance(), caller.loadView(makeInternalKey("a"))
 				split := splitter.SuspendReplies(scenario.MatchAfter(c.matchHead(scenario.MethodPut, "a"), scenario.MatchAll))
 				go func() {
-					_ = splitter.getResolver().Partitions.SplitHead(c.t.Context(), view, []string{makeInternalKey("a5")})
+					_ = splitter.getResolver().Partitions.Maintenance.SplitHead(c.t.Context(), view, []string{makeInternalKey("a5")})
 				}() // It ends with the test.
 				c.waitForMatch(split)
 				caller.requireCommitWithin(20, joinClosures(read, putValues("a1=2", "a9=2")))

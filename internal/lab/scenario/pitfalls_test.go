@@ -80,7 +80,7 @@ func TestStalledCreateOfHeadDoesNotReplaceLaterRevision(t *testing.T) {
 		splitter := c.openInstance()
 		view := splitter.loadView(makeInternalKey("b"))
 		create := splitter.SuspendRequests(func(request scenario.Request) bool { return matchPut(request) && request.ETag == objectstore.NoETag })
-		requireNoError(c.t, splitter.getResolver().Partitions.SplitHead(c.t.Context(), view, []string{makeInternalKey("b")}))
+		requireNoError(c.t, splitter.getResolver().Partitions.Maintenance.SplitHead(c.t.Context(), view, []string{makeInternalKey("b")}))
 		c.waitForMatch(create)
 		c.openInstance().commitValues("b=1")
 		create.ReleaseRequests()

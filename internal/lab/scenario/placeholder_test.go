@@ -10,6 +10,7 @@ import (
 	"github.com/nuvola-fleet/ledger/admin"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
+	"github.com/nuvola-fleet/ledger/internal/lab/jobtest"
 	"github.com/nuvola-fleet/ledger/internal/lab/scenario"
 	"github.com/nuvola-fleet/ledger/internal/partition"
 	"github.com/nuvola-fleet/ledger/objectstore"
@@ -20,16 +21,16 @@ type editFunction func(ctx context.Context, manager *partition.Manager, lower, u
 // nodeEdits has each edit that stores nodes for the head lower.
 var nodeEdits = map[string]editFunction{
 	"flush": func(ctx context.Context, manager *partition.Manager, lower, _ *partition.View) error {
-		return manager.FlushHead(ctx, lower, head.FlushPlan{Live: lower.Live})
+		return manager.Maintenance.FlushHead(ctx, lower, head.FlushPlan{Live: lower.Live})
 	},
 	"split": func(ctx context.Context, manager *partition.Manager, lower, _ *partition.View) error {
-		return manager.SplitHead(ctx, lower, []string{makeInternalKey("a2")})
+		return manager.Maintenance.SplitHead(ctx, lower, []string{makeInternalKey("a2")})
 	},
 	"busy merge": func(ctx context.Context, manager *partition.Manager, lower, upper *partition.View) error {
-		return manager.MergeBusyHead(ctx, lower, upper, time.Now().Add(time.Hour))
+		return manager.Maintenance.MergeBusyHead(ctx, lower, upper, time.Now().Add(time.Hour))
 	},
 	"absorb": func(ctx context.Context, manager *partition.Manager, _, upper *partition.View) error {
-		return manager.MergeHead(ctx, upper)
+		return manager.Maintenance.MergeHead(ctx, upper)
 	},
 }
 
@@ -157,11 +158,11 @@ func TestPausedAbsorbStoresNoErasedValue(t *testing.T) {
 					merger, upper, result := c.openInstance(), c.loadHead("b"), make(chan error, 1)
 					merger.FailRequests(func(request scenario.Request) bool { return matchObjectPut(request) && len(request.Body) == 0 }, objectstore.ErrRejected)
 					suspended := merger.SuspendRequests(matchStep)
-					go func() { result <- merger.getResolver().Partitions.MergeHead(c.t.Context(), upper) }()
+					go func() { result <- merger.getResolver().Partitions.Maintenance.MergeHead(c.t.Context(), upper) }()
 					c.waitForMatch(suspended)
 					c.requirePhase(upper.Keys.Start, head.PhaseFrozen)
 					c.splitAt(separators...)
-					c.requireErasure(func() error { return c.operator.EraseKey(c.t.Context(), "b") })
+					c.requireErasure(func() error { return c.operator.EraseKey(c.t.Context(), "b", jobtest.WithNewID()) })
 					suspended.ReleaseRequests()
 					requireNoError(c.t, waitForChannel(c.t, "merge", result))
 					c.requireNoSecret()

@@ -8,6 +8,7 @@ import (
 
 	"github.com/nuvola-fleet/ledger"
 	"github.com/nuvola-fleet/ledger/admin"
+	"github.com/nuvola-fleet/ledger/internal/lab/jobtest"
 	"github.com/nuvola-fleet/ledger/internal/lab/scenario"
 )
 
@@ -114,7 +115,7 @@ func TestInvalidRangeDeletionChangesNothing(t *testing.T) {
 		}
 		_, err := c.operator.RunTransaction(c.t.Context(), joinClosures(slices.Repeat([]closure{deleteRange("a", "b")}, ledger.MaxTransactionRanges+1)...))
 		requireErrorIs(c.t, err, ledger.ErrTooLarge)
-		requireErrorIs(c.t, c.operator.EraseRange(c.t.Context(), ledger.KeyRange{}), ledger.ErrInvalidArgument)
+		requireErrorIs(c.t, c.operator.EraseRange(c.t.Context(), ledger.KeyRange{}, jobtest.WithNewID()), ledger.ErrInvalidArgument)
 		c.requireHistory("a", "1")
 	})
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/nuvola-fleet/ledger"
 	"github.com/nuvola-fleet/ledger/admin"
+	"github.com/nuvola-fleet/ledger/internal/lab/jobtest"
 	"github.com/nuvola-fleet/ledger/internal/lab/scenario"
 	"github.com/nuvola-fleet/ledger/objectstore/memstore"
 )
@@ -38,7 +39,7 @@ func TestReadContinuesAfterErasureOfCommitRecord(t *testing.T) {
 					result <- output
 				}()
 				c.waitForMatch(lookups)
-				requireNoError(c.t, c.operator.EraseRange(c.t.Context(), ledger.KeyRange{Prefix: "a/"}))
+				requireNoError(c.t, c.operator.EraseRange(c.t.Context(), ledger.KeyRange{Prefix: "a/"}, jobtest.WithNewID()))
 				lookups.ReleaseRequests()
 				requireEqual(c.t, "the output has the value", strings.Contains(<-result, "committed"), true)
 			})
@@ -51,7 +52,7 @@ func TestTruncatedValueIsCorruptAfterErasureOfAnotherKey(t *testing.T) {
 		ctx := c.t.Context()
 		c.operator.commitValues("large=" + strings.Repeat("v", 8<<10))
 		c.operator.commitValues("other=1")
-		requireNoError(c.t, c.operator.EraseKey(ctx, "other"))
+		requireNoError(c.t, c.operator.EraseKey(ctx, "other", jobtest.WithNewID()))
 		c.truncateLargeValues()
 		reader := c.openInstance()
 		_, err := admin.BackUpDatabase(ctx, reader.DB, memstore.NewStore(), admin.BackupOptions{})

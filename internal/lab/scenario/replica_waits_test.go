@@ -152,7 +152,7 @@ func TestSplitAndMergeRunNoClosureOfWaitAgain(t *testing.T) {
 		time.Sleep(time.Second)
 		c.splitAt("a3")
 		time.Sleep(3 * time.Second)
-		requireNoError(c.t, c.operator.getResolver().Partitions.MergeHead(c.t.Context(), c.loadHead("a3")))
+		requireNoError(c.t, c.operator.getResolver().Partitions.Maintenance.MergeHead(c.t.Context(), c.loadHead("a3")))
 		time.Sleep(3 * time.Second)
 		requireEqual(c.t, "runCount", runCount.Load(), 1)
 		c.operator.commitValues("a7=done")

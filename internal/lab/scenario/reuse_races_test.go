@@ -6,6 +6,7 @@ import (
 
 	"github.com/nuvola-fleet/ledger/admin"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
+	"github.com/nuvola-fleet/ledger/internal/lab/jobtest"
 	"github.com/nuvola-fleet/ledger/internal/lab/scenario"
 	"github.com/nuvola-fleet/ledger/internal/partition/sweep"
 )
@@ -116,7 +117,7 @@ func TestErasureReclaimsNodeThatReplacesSpareDuringSweep(t *testing.T) {
 			}
 			markerPut := c.operator.SuspendRequests(func(request scenario.Request) bool { return matchPut(request) && request.Name == latePut.Name })
 			erased := make(chan error, 1)
-			go func() { erased <- c.operator.EraseKey(c.t.Context(), "z") }()
+			go func() { erased <- c.operator.EraseKey(c.t.Context(), "z", jobtest.WithNewID()) }()
 			c.waitForMatch(markerPut)
 			time.Sleep(20 * scenario.RoundTrip)
 			requireNoError(c.t, flusher.ReplayRequest(latePut))

@@ -23,7 +23,7 @@ func runCoarseScenario(t *testing.T, script func(c *cluster)) {
 
 // flushLiveBuffer writes one node, as long as the partition of key a is small.
 func (i *instance) flushLiveBuffer(view *partition.View) error {
-	return i.getResolver().Partitions.FlushHead(i.t.Context(), view, head.FlushPlan{Live: view.Live})
+	return i.getResolver().Partitions.Maintenance.FlushHead(i.t.Context(), view, head.FlushPlan{Live: view.Live})
 }
 
 func (i *instance) commitAndFlush(pairs ...string) *partition.View {

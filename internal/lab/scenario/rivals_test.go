@@ -32,7 +32,7 @@ func rewriteAndInsert(index int) closure {
 }
 
 func TestRacerSkipsPrewritesBehindManyOlderRivals(t *testing.T) {
-	for rivalCount, expectsPrewrite := range map[int]bool{policy.MaxRivalCount - 1: true, policy.MaxRivalCount: false} {
+	for rivalCount, expectsPrewrite := range map[int]bool{policy.MaxOlderAttemptCount - 1: true, policy.MaxOlderAttemptCount: false} {
 		runScenario(t, threePartitions, func(c *cluster) {
 			c.operator.commitValues("a=0")
 			var oldest *call

@@ -1,13 +1,12 @@
 package scenario_test
 
 import (
-	"errors"
 	"log/slog"
 	"testing"
 	"time"
 
 	"github.com/nuvola-fleet/ledger"
-	"github.com/nuvola-fleet/ledger/internal/engine/removal"
+	"github.com/nuvola-fleet/ledger/internal/lab/jobtest"
 	"github.com/nuvola-fleet/ledger/internal/lab/scenario"
 	"github.com/nuvola-fleet/ledger/table"
 )
@@ -32,13 +31,13 @@ func TestStalledDeletionOnClockWithinStoreBoundsKeepsLaterCommit(t *testing.T) {
 		requireNoError(c.t, err)
 		defer func() { requireNoError(c.t, stalled.Close(ctx)) }()
 
-		stalledContext := removal.WithStartTime(ctx, time.Now())
-		requireNoError(c.t, group.DeleteParent(ctx, other, "acme"))
+		withJobID := jobtest.WithNewID()
+		requireNoError(c.t, group.DeleteParent(ctx, other, "acme", withJobID))
 		putPlan("later")
 		time.Sleep(time.Until(resumeTime))
-		deletionErr := group.DeleteParent(stalledContext, stalled, "acme")
-		if record, err := plans.LoadRecord(ctx, other, "acme"); record.Value != "later" || !errors.Is(deletionErr, ledger.ErrConcurrentWrite) {
-			c.t.Errorf("plan=%q err=%v deletionErr=%v, expected the later plan and ErrConcurrentWrite", record.Value, err, deletionErr)
+		deletionErr := group.DeleteParent(ctx, stalled, "acme", withJobID)
+		if record, err := plans.LoadRecord(ctx, other, "acme"); record.Value != "later" || deletionErr != nil {
+			c.t.Errorf("plan=%q err=%v deletionErr=%v, expected the later plan and a replay", record.Value, err, deletionErr)
 		}
 	})
 }

@@ -37,15 +37,15 @@ func (i *clockedInstance) GetTimeBounds() (bounds objectstore.TimeBounds, isKnow
 }
 
 // openClockedInstance returns an instance on the machine whose wall clock is clockID.
-func (c *cluster) openClockedInstance(clockID uint64, offsets clockOffsets) *clockedInstance {
+func (c *cluster) openClockedInstance(clockID uint64, offsets clockOffsets, options ...ledger.Option) *clockedInstance {
 	c.t.Helper()
 	i := &clockedInstance{instance: &instance{Connection: scenario.NewConnection(c.store), t: c.t}}
 	i.offsets.Store(&offsets)
 	var err error
-	i.DB, err = ledger.OpenDatabase(c.t.Context(), i, func(settings *config.Config) {
+	i.DB, err = ledger.OpenDatabase(c.t.Context(), i, append(options, func(settings *config.Config) {
 		settings.ClockID, settings.Logger = clockID, slog.New(slog.DiscardHandler)
 		settings.GetWallTime = func() time.Time { return time.Now().Add(i.offsets.Load().wall) }
-	})
+	})...)
 	requireNoError(c.t, err)
 	c.t.Cleanup(func() { _ = i.Close(c.t.Context()) }) // The context has ended, and Close reports that.
 	return i

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/nuvola-fleet/ledger"
-	"github.com/nuvola-fleet/ledger/internal/lab/knownbug"
+	"github.com/nuvola-fleet/ledger/admin"
 	"github.com/nuvola-fleet/ledger/internal/lab/scenario"
 )
 
@@ -49,14 +49,46 @@ func TestFeedsAndAsOfHaveOneClaimAtClockOffset(t *testing.T) {
 		"without store time": func(c *cluster, offset time.Duration) *instance { return c.openInstance(withClockOffset(offset)) },
 	} {
 		t.Run(name, func(t *testing.T) {
-			bug := knownbug.ExpectFailure(t, "timestamp-order-without-common-clock")
 			runScenario(t, threePartitions, func(c *cluster) {
-				if feedCount, asOfCount := c.countMaxClaims(openWriter(c, 150*time.Millisecond), openWriter(c, 0)); max(feedCount, asOfCount) > 1 {
-					bug.Errorf("the ordered feed has %d claims and AsOf has %d, expected 1", feedCount, asOfCount)
-				}
+				first, second := openWriter(c, 150*time.Millisecond), openWriter(c, 0)
+				requireNoError(c.t, admin.SetMaxClockOffset(c.t.Context(), c.operator.DB, 150*time.Millisecond))
+				c.requireOneClaim(first, second)
 			})
 		})
 	}
+}
+
+func TestMembersHaveOneClaimAtClockOffsetByDefault(t *testing.T) {
+	runScenario(t, threePartitions, func(c *cluster) {
+		f := c.openFleet(0)
+		c.requireOneClaim(f.openMember(withClockOffset(150*time.Millisecond)).instance, f.openMember().instance)
+	})
+}
+
+func (c *cluster) requireOneClaim(first, second *instance) {
+	c.t.Helper()
+	if feedCount, asOfCount := c.countMaxClaims(first, second); feedCount != 1 || asOfCount != 1 {
+		c.t.Errorf("the ordered feed has %d claims and AsOf has %d, expected 1", feedCount, asOfCount)
+	}
+}
+
+func TestMaxClockOffsetDelaysCommitOnlyBeyondItsPut(t *testing.T) {
+	runScenario(t, threePartitions, func(c *cluster) {
+		writer := c.openWarmInstance()
+		for _, maxOffset := range []time.Duration{0, 3 * time.Second, scenario.RoundTrip, 400 * time.Millisecond, 0} {
+			requireNoError(c.t, admin.SetMaxClockOffset(c.t.Context(), c.operator.DB, maxOffset))
+			stored, err := admin.GetMaxClockOffset(c.t.Context(), c.openInstance().DB)
+			requireNoError(c.t, err)
+			requireEqual(c.t, "stored offset", stored, maxOffset)
+			time.Sleep(time.Minute)
+			startedAt := time.Now()
+			writer.startTransaction(putValues("a=1")).requireCommit()
+			requireEqual(c.t, "latency", time.Since(startedAt).Round(time.Millisecond), scenario.RoundTrip+max(scenario.RoundTrip, maxOffset))
+		}
+		for _, maxOffset := range []time.Duration{-1, 11 * time.Second} {
+			requireErrorIs(c.t, admin.SetMaxClockOffset(c.t.Context(), c.operator.DB, maxOffset), ledger.ErrInvalidArgument)
+		}
+	})
 }
 
 // A Date header has whole seconds, so the bounds of the store's time are 1 s wide at first.

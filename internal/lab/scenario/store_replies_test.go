@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/nuvola-fleet/ledger"
+	"github.com/nuvola-fleet/ledger/internal/lab/jobtest"
 	"github.com/nuvola-fleet/ledger/objectstore"
 )
 
@@ -97,13 +98,13 @@ func TestEmptyObjectIsConfirmedWithoutStoreError(t *testing.T) {
 func TestErasureReportsVersionsOfEarlierInstance(t *testing.T) {
 	runScenario(t, nil, func(c *cluster) {
 		c.operator.commitValues("a=secret1")
-		requireNoError(c.t, c.operator.EraseKey(c.t.Context(), "a"))
+		requireNoError(c.t, c.operator.EraseKey(c.t.Context(), "a", jobtest.WithNewID()))
 
 		db, err := ledger.OpenDatabase(c.t.Context(), versionedStore{c.store})
 		requireNoError(c.t, err)
 		requireNoError(c.t, getError(db.RunTransaction(c.t.Context(), putValues("b=secret2"))))
 		requireNoError(c.t, db.Close(c.t.Context()))
-		requireErrorIs(c.t, c.operator.EraseKey(c.t.Context(), "b"), ledger.ErrVersionedBucket)
+		requireErrorIs(c.t, c.operator.EraseKey(c.t.Context(), "b", jobtest.WithNewID()), ledger.ErrVersionedBucket)
 		c.requireNoSecret()
 	})
 }

@@ -295,7 +295,7 @@ func TestRerunSeesEarlierCommitAcrossMerge(t *testing.T) {
 			}
 			c.operator.commitValues("a=1")
 			_, err = readValue(tx, "b")
-			return errors.Join(firstErr, err, c.operator.getResolver().Partitions.MergeHead(c.t.Context(), c.loadHead("c")))
+			return errors.Join(firstErr, err, c.operator.getResolver().Partitions.Maintenance.MergeHead(c.t.Context(), c.loadHead("c")))
 		}))
 		requireEqual(c.t, "head of c", c.getHeadName("c"), c.getHeadName("b"))
 		requireEqual(c.t, "c", value, absent)

@@ -4,9 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"strings"
 	"testing"
-	"time"
 
 	"github.com/nuvola-fleet/ledger"
 	"github.com/nuvola-fleet/ledger/admin"
@@ -32,20 +30,6 @@ func TestPendingUpgradeRefusesReadsAtUnstoredTimestamp(t *testing.T) {
 	})
 }
 
-func TestNoIncrementContinuesExportFromBeforeFinalization(t *testing.T) {
-	runOnLegacyDatabase(t, func(c *cluster, _ string) {
-		ctx := c.t.Context()
-		var base, increment strings.Builder
-		report, err := admin.ExportRecords(ctx, c.operator.DB, &base, admin.ExportOptions{})
-		requireNoError(c.t, err)
-		requireNoError(c.t, admin.FinalizeUpgrade(ctx, c.operator.DB))
-		_, err = admin.ExportRecords(ctx, c.operator.DB, &increment, admin.ExportOptions{Since: report.Timestamp})
-		requireNoError(c.t, err)
-		_, err = admin.ImportRecords(ctx, memstore.NewStore(), strings.NewReader(base.String()), admin.ImportOptions{Increments: []io.ReadSeeker{strings.NewReader(increment.String())}})
-		requireErrorIs(c.t, err, ledger.ErrInvalidArgument)
-	})
-}
-
 // Commit fa7faaa recorded its exports and backups of format 1 as predecessors.
 func TestFinalizationRevokesRecordedExports(t *testing.T) {
 	runOnLegacyDatabase(t, func(c *cluster, _ string) {
@@ -56,23 +40,5 @@ func TestFinalizationRevokesRecordedExports(t *testing.T) {
 		report, err := admin.ExportRecords(c.t.Context(), c.operator.DB, io.Discard, admin.ExportOptions{Since: timestamp})
 		requireNoError(c.t, err)
 		requireEqual(c.t, "LacksPredecessor", report.LacksPredecessor, true)
-	})
-}
-
-// delayedOutput lets virtual time pass before each write.
-type delayedOutput struct{ text strings.Builder }
-
-func (o *delayedOutput) Write(content []byte) (int, error) {
-	time.Sleep(2 * time.Second)
-	return o.text.Write(content)
-}
-
-func TestExportBesideLegacyWriterLacksTrailer(t *testing.T) {
-	runAsCanaryInBothModes(t, func(c *cluster, canary *instance) {
-		defer c.startLegacyWriter()()
-		var output delayedOutput
-		_, err := admin.ExportRecords(c.t.Context(), canary.DB, &output, admin.ExportOptions{})
-		requireErrorIs(c.t, err, ledger.ErrUpgradePending)
-		requireEqual(c.t, "hasTrailer", strings.Contains(output.text.String(), "ledger_export_end"), false)
 	})
 }

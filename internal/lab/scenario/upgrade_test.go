@@ -1,9 +1,7 @@
 package scenario_test
 
 import (
-	"context"
-	"encoding/binary"
-	"hash/crc32"
+	"io"
 	"maps"
 	"slices"
 	"strings"
@@ -14,43 +12,20 @@ import (
 	"github.com/nuvola-fleet/ledger/admin"
 	"github.com/nuvola-fleet/ledger/internal/delivery/peer/memnet"
 	"github.com/nuvola-fleet/ledger/internal/format/codec"
-	"github.com/nuvola-fleet/ledger/internal/format/head"
+	"github.com/nuvola-fleet/ledger/internal/lab/jobtest"
 	"github.com/nuvola-fleet/ledger/objectstore/memstore"
 	"github.com/nuvola-fleet/ledger/table"
 )
 
-// startLegacyWriter changes a head in format 1 every second. No key leads to that head, so its payload is a counter.
-func (c *cluster) startLegacyWriter() (stopWriter func()) {
-	ctx, cancel := context.WithCancel(c.t.Context())
-	name, done := c.getLegacyWriterHeadName(), make(chan struct{})
-	go func() {
-		defer close(done)
-		for ; ctx.Err() == nil; time.Sleep(time.Second) {
-			body := codec.SealEnvelope(codec.KindHead, binary.AppendVarint(nil, time.Now().UnixNano()))
-			body[versionOffset] = 1
-			body = body[:len(body)-crc32.Size]
-			c.overwriteObject(name, binary.LittleEndian.AppendUint32(body, crc32.Checksum(body, crc32.MakeTable(crc32.Castagnoli))))
-		}
-	}()
-	return func() {
-		cancel()
-		<-done
-	}
-}
-
-func (c *cluster) getLegacyWriterHeadName() string {
-	return c.operator.getResolver().Partitions.Directory.Names.GetHeadName(head.GetID("unlisted"))
-}
-
-// requireRollbackPossible checks that script changes no object that the first release reads.
+// requireRollbackPossible checks that script changes no object.
 func (c *cluster) requireRollbackPossible(script func()) {
 	c.t.Helper()
 	before := c.readAllObjects()
 	script()
 	time.Sleep(time.Minute) // For background work.
-	after, names := c.readAllObjects(), c.operator.getResolver().Partitions.Directory.Names
+	after := c.readAllObjects()
 	maps.DeleteFunc(after, func(name string, body []byte) bool {
-		return slices.Equal(body, before[name]) || name == c.getLegacyWriterHeadName() || name == names.GetRegistryName() || strings.HasPrefix(name, names.GetExportPrefix())
+		return slices.Equal(body, before[name])
 	})
 	requireEqual(c.t, "changed objects", strings.Join(slices.Sorted(maps.Keys(after)), " "), "")
 }
@@ -78,21 +53,21 @@ func runAsCanaryInBothModes(t *testing.T, script func(c *cluster, canary *instan
 func TestReadsDoNotConvertLegacyDatabase(t *testing.T) {
 	runAsCanaryInBothModes(t, func(c *cluster, canary *instance) {
 		var listings []string
-		var export string
 		c.requireRollbackPossible(func() {
 			requireNoError(c.t, canary.RunReadTransaction(c.t.Context(), func(tx *ledger.ReadTx) error {
 				entries, err := tx.GetRange(ledger.Query{})
 				listings = []string{formatEntries(entries)}
 				return err
 			}))
-			export = c.exportRecords(true)
+			_, exportErr := admin.ExportRecords(c.t.Context(), canary.DB, io.Discard, admin.ExportOptions{})
+			requireErrorIs(c.t, exportErr, ledger.ErrUpgradePending)
 			_, err := admin.InspectDatabase(c.t.Context(), canary.DB)
 			requireNoError(c.t, err)
 			c.requireIntact()
 			c.requireFormatVersion(1)
 		})
 		requireNoError(c.t, admin.FinalizeUpgrade(c.t.Context(), c.operator.DB))
-		for _, listing := range append(listings, c.restoreExport(export, true).operator.scanDatabase()) {
+		for _, listing := range append(listings, c.restoreExport(c.exportRecords(true), true).operator.scanDatabase()) {
 			requireEqual(c.t, "entries", listing, c.operator.scanDatabase())
 		}
 	})
@@ -122,13 +97,12 @@ func TestCallsWithoutWritesDoNotFinalizeUpgrade(t *testing.T) {
 	})
 }
 
-func TestCanaryBesideLegacyWriterFailsUntilUpgradeIsFinal(t *testing.T) {
+func TestCanaryOnLegacyDatabaseFailsUntilUpgradeIsFinal(t *testing.T) {
 	runAsCanaryInBothModes(t, func(c *cluster, canary *instance) {
-		defer c.startLegacyWriter()()
 		c.requireRollbackPossible(func() {
 			canary.requireValues("b/plan=gold")
 			canary.requireFailure(ledger.ErrUpgradePending, putValues("b/plan=silver"))
-			requireErrorIs(c.t, canary.EraseHistory(c.t.Context(), "b/plan"), ledger.ErrUpgradePending)
+			requireErrorIs(c.t, canary.EraseHistory(c.t.Context(), "b/plan", jobtest.WithNewID()), ledger.ErrUpgradePending)
 			_, err := admin.CollectGarbage(c.t.Context(), canary.DB, admin.GCOptions{Full: true})
 			requireErrorIs(c.t, err, ledger.ErrUpgradePending)
 			_, err = canary.GetValue(c.t.Context(), "b/plan", ledger.AsOf(canary.GetTimestamp()))
@@ -149,7 +123,7 @@ func TestIdleLegacyDatabaseKeepsItsFormatUntilUpgradeIsFinal(t *testing.T) {
 				canary.requireFailure(ledger.ErrUpgradePending, putValues("b/plan=silver"))
 				_, gcErr := admin.CollectGarbage(ctx, canary.DB, admin.GCOptions{})
 				_, importErr := admin.ImportRecords(ctx, c.store, strings.NewReader(`{"key":"new","value":"1","legacy":true}`), admin.ImportOptions{})
-				for _, err := range []error{gcErr, importErr, canary.EraseKey(ctx, "b/plan"), canary.ApplyRetention(ctx), admin.SetReadOnly(ctx, canary.DB, true)} {
+				for _, err := range []error{gcErr, importErr, canary.EraseKey(ctx, "b/plan", jobtest.WithNewID()), canary.ApplyRetention(ctx), admin.SetReadOnly(ctx, canary.DB, true)} {
 					requireErrorIs(c.t, err, ledger.ErrUpgradePending)
 				}
 				time.Sleep(time.Minute)
@@ -160,17 +134,5 @@ func TestIdleLegacyDatabaseKeepsItsFormatUntilUpgradeIsFinal(t *testing.T) {
 		requireNoError(c.t, admin.FinalizeUpgrade(ctx, c.operator.DB))
 		canary.commitValues("b/plan=silver")
 		c.requireFormatVersion(codec.FormatVersion)
-	})
-}
-
-// The second release converted heads, and left the creation marker in format 1.
-func TestDatabaseWithConvertedHeadNeedsNoFinalization(t *testing.T) {
-	runOnLegacyDatabase(t, func(c *cluster, _ string) {
-		marker := c.readAllObjects()["descriptor-created"]
-		requireNoError(c.t, admin.FinalizeUpgrade(c.t.Context(), c.operator.DB))
-		c.operator.commitValues("c/key=1")
-		c.overwriteObject("descriptor-created", marker)
-		defer c.startLegacyWriter()()
-		c.openInstance().requireCommitWithin(10, putValues("b/plan=silver"))
 	})
 }

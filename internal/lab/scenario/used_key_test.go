@@ -31,32 +31,28 @@ func TestOnlyConditionOrApplicationErrorUsesUpKey(t *testing.T) {
 		"schema mismatch":     {returnError(table.ErrSchemaMismatch), table.ErrSchemaMismatch, nil},
 	} {
 		t.Run(name, func(t *testing.T) {
-			for _, options := range [][]ledger.TransactionOption{nil, {ledger.WithFinalFailure()}} {
-				runScenario(t, threePartitions, func(c *cluster) {
-					runCall := func(run closure, request string) error {
-						return getError(c.openInstance().RunTransaction(c.t.Context(), run,
-							append(options, ledger.WithIdempotencyKey("key"), ledger.WithRequestDigest([]byte(request)))...))
-					}
-					c.operator.commitValues("a=taken")
-					requireErrorIs(c.t, runCall(test.run, "request"), test.expected)
-					time.Sleep(time.Minute)
-					requireErrorIs(c.t, runCall(putValues("b=1"), "request"), test.expectedNext)
-					if test.expectedNext == nil {
-						c.requireHistory("b", "1")
-						return
-					}
-					requireErrorIs(c.t, runCall(putValues("b=1"), "other request"), ledger.ErrEarlierCallFailed)
-					c.requireHistory("b")
-				})
-			}
+			runScenario(t, threePartitions, func(c *cluster) {
+				runCall := func(run closure, request string) error {
+					return getError(c.openInstance().RunTransaction(c.t.Context(), run,
+						ledger.WithIdempotencyKey("key"), ledger.WithRequestDigest([]byte(request))))
+				}
+				c.operator.commitValues("a=taken")
+				requireErrorIs(c.t, runCall(test.run, "request"), test.expected)
+				time.Sleep(time.Minute)
+				requireErrorIs(c.t, runCall(putValues("b=1"), "request"), test.expectedNext)
+				if test.expectedNext == nil {
+					c.requireHistory("b", "1")
+					return
+				}
+				requireErrorIs(c.t, runCall(putValues("b=1"), "other request"), ledger.ErrEarlierCallFailed)
+				c.requireHistory("b")
+			})
 		})
 	}
 }
 
-func TestReusableKeyRequiresKeyAndExcludesFinalFailure(t *testing.T) {
+func TestReusableKeyRequiresKey(t *testing.T) {
 	runScenario(t, nil, func(c *cluster) {
-		for _, options := range [][]ledger.TransactionOption{nil, {ledger.WithIdempotencyKey("key"), ledger.WithFinalFailure()}} {
-			requireErrorIs(c.t, getError(c.operator.RunTransaction(c.t.Context(), putValues("a=1"), append(options, ledger.WithReusableKey())...)), ledger.ErrInvalidArgument)
-		}
+		requireErrorIs(c.t, getError(c.operator.RunTransaction(c.t.Context(), putValues("a=1"), ledger.WithReusableKey())), ledger.ErrInvalidArgument)
 	})
 }

@@ -75,7 +75,7 @@ func TestWaitsReturnToSubscriptionsAfterSplitAndMerge(t *testing.T) {
 		requireNoPolls()
 		c.splitAt("a3")
 		requireNoPolls()
-		requireNoError(c.t, c.operator.getResolver().Partitions.MergeHead(c.t.Context(), c.loadHead("a3")))
+		requireNoError(c.t, c.operator.getResolver().Partitions.Maintenance.MergeHead(c.t.Context(), c.loadHead("a3")))
 		requireNoPolls()
 		caller.commitValues("a5=1")
 		c.requireWakeUps(results, 2, 350*time.Millisecond)

@@ -153,6 +153,8 @@ func isSuperseded(err error) bool {
 	return errors.Is(err, table.ErrParentChanged) || errors.Is(err, ledger.ErrConcurrentWrite)
 }
 
+func (c *tenantClient) drawJobID() string { return fmt.Sprintf("job-%x", c.random.Uint64()) }
+
 func (c *tenantClient) drawSecret(number int) string {
 	secret := fmt.Sprintf("<v%d>", c.random.Uint64()>>1)
 	c.values[number] = append(c.values[number], secret)
@@ -225,10 +227,11 @@ func (s *simulation) findHeadFields(name, value string) (names []string) {
 	return names
 }
 
-func (c *tenantClient) eraseValues(name string, values []string, erase func(context.Context, *ledger.DB) error) {
+func (c *tenantClient) eraseValues(name string, values []string, erase func(context.Context, *ledger.DB, ledger.JobOption) error) {
+	withJobID := ledger.WithJobID(c.drawJobID())
 	c.erasedValues = append(c.erasedValues, values...)
 	c.repeatCall(name, func(ctx context.Context, db *ledger.DB) error {
-		objectNames, err := c.searchAfterErasure(func() error { return erase(ctx, db) })
+		objectNames, err := c.searchAfterErasure(func() error { return erase(ctx, db, withJobID) })
 		c.requireErased(objectNames, values)
 		return err
 	})
@@ -254,7 +257,9 @@ func (c *tenantClient) eraseMember() {
 		})
 	}
 	erased := slices.DeleteFunc(slices.Clone(c.values[number]), func(value string) bool { return value == kept.Email || value == kept.Team })
-	c.eraseValues(name, erased, func(ctx context.Context, db *ledger.DB) error { return erase(ctx, db, key) })
+	c.eraseValues(name, erased, func(ctx context.Context, db *ledger.DB, withJobID ledger.JobOption) error {
+		return erase(ctx, db, key, withJobID)
+	})
 	for _, snapshot := range c.snapshots {
 		if _, existed := snapshot.members[number]; existed && (!current.Exists || current.Timestamp > snapshot.timestamp) {
 			snapshot.isErased[number] = true
@@ -264,7 +269,10 @@ func (c *tenantClient) eraseMember() {
 
 func (c *tenantClient) deleteParent() {
 	c.markPartialStep(memberState{})
-	call := func(ctx context.Context, db *ledger.DB) error { return tenants.DeleteParent(ctx, db, c.name) }
+	withJobID := ledger.WithJobID(c.drawJobID())
+	call := func(ctx context.Context, db *ledger.DB) error {
+		return tenants.DeleteParent(ctx, db, c.name, withJobID)
+	}
 	c.startStalledCall("delete_parent", call)
 	c.repeatCall("delete_parent", call)
 	c.members, c.sessionToken = memberState{}, ""
@@ -274,7 +282,9 @@ func (c *tenantClient) eraseParent() {
 	c.markPartialStep(memberState{})
 	erased := slices.Concat(slices.Collect(maps.Values(c.values))...)
 	slices.Sort(erased)
-	c.eraseValues("erase_parent", erased, func(ctx context.Context, db *ledger.DB) error { return tenants.EraseParent(ctx, db, c.name) })
+	c.eraseValues("erase_parent", erased, func(ctx context.Context, db *ledger.DB, withJobID ledger.JobOption) error {
+		return tenants.EraseParent(ctx, db, c.name, withJobID)
+	})
 	c.members, c.sessionToken, c.snapshots, c.values = memberState{}, "", nil, map[int][]string{}
 }
 

@@ -143,6 +143,9 @@ func (l Load) FinishLoad(ctx context.Context, names storeio.Names, starts []stri
 	if err := directory.StoreAncestors(ctx, l.Client, names, l.Ancestors); err != nil {
 		return err
 	}
+	if err := StoreLastTimestamp(ctx, l.Client, names, starts); err != nil {
+		return err
+	}
 	isStored := map[string]bool{}
 	for _, start := range starts {
 		isStored[names.GetHeadName(head.GetID(start))] = true

@@ -47,11 +47,11 @@ func (h storedHead) GetFetchInterval(outstandingCount int) (interval time.Durati
 	if h.store.Settings.Peers != nil {
 		interval = h.store.GetDelay(policy.OwnerFetchInterval)
 	}
-	return interval, outstandingCount >= delivery.MaxFetchCount || outstandingCount > 0 && (h.store.Overload.IsFallingBack() || h.store.IsCongested(h.getName(h.start)))
+	return interval, outstandingCount >= delivery.MaxFetchCount || outstandingCount > 0 && (h.store.Overload.IsFallingBack() || h.store.IsCongested(h.GetName(h.start)))
 }
 
 func (h storedHead) FetchView(ctx context.Context, beginRequest func() (uint64, time.Time)) error {
-	start, name := h.start, h.getName(h.start)
+	start, name := h.start, h.GetName(h.start)
 	if err := h.store.WaitUntilGetIsDue(ctx, name); err != nil {
 		return err
 	}

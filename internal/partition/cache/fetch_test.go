@@ -134,7 +134,7 @@ func TestOverloadedHeadGetsFewRequestsAndRecovers(t *testing.T) {
 						t.Errorf("failureCount=%d after the overload, expected 0", failureCount)
 					}
 				}
-				if heads.store.IsCongested(heads.getName(keyrange.UserNamespace)) {
+				if heads.store.IsCongested(heads.GetName(keyrange.UserNamespace)) {
 					t.Error("the head is still congested 3 s after the overload")
 				}
 			})

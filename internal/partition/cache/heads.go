@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"strings"
 	"sync/atomic"
+	"time"
 
 	"github.com/nuvola-fleet/ledger/internal/base/failure"
 	"github.com/nuvola-fleet/ledger/internal/delivery"
@@ -62,7 +63,13 @@ func (h *Heads) GetLastSequence() uint64 { return h.sequence.Load() }
 // GetSize returns the bytes of the cached views.
 func (h *Heads) GetSize() int { return h.views.GetSize() }
 
-func (h *Heads) getName(start string) string { return h.names.GetHeadName(head.GetID(start)) }
+// RequireFresh returns the Freshness that accepts only store requests sent from now on.
+func (h *Heads) RequireFresh() delivery.Freshness {
+	return delivery.Freshness{Sequence: h.GetSequence()}
+}
+
+// GetName returns the object name of the head that starts at start.
+func (h *Heads) GetName(start string) string { return h.names.GetHeadName(head.GetID(start)) }
 
 // GetView returns the cached view of the head that starts at start, of any age, or nil.
 func (h *Heads) GetView(start string) *delivery.View {
@@ -78,10 +85,10 @@ func (h *Heads) DecodeView(start string, object objectstore.Object, earlier *del
 	}
 	decoded, memorySize, err := head.DecodeHead(start, object.Body)
 	if err != nil {
-		return nil, &failure.ObjectError{Name: h.getName(start), Err: err}
+		return nil, &failure.ObjectError{Name: h.GetName(start), Err: err}
 	}
 	if earlier != nil && decoded.Revision < earlier.Revision {
-		return nil, failure.NewCorruptionError(h.getName(start),
+		return nil, failure.NewCorruptionError(h.GetName(start),
 			fmt.Sprintf("revision %d has replaced revision %d", decoded.Revision, earlier.Revision))
 	}
 	h.observer.NoticeDecodedHead(decoded)
@@ -115,4 +122,14 @@ func (h *Heads) EvictEarlierView(view *delivery.View) {
 			}
 		})
 	}
+}
+
+// RecordRevision decodes and caches a revision after earlier that was current after sent.
+func (h *Heads) RecordRevision(object objectstore.Object, earlier *delivery.View, sent delivery.Freshness, sentAt time.Time) (*delivery.View, error) {
+	view, err := h.DecodeView(earlier.Keys.Start, object, earlier)
+	if err == nil {
+		view.Sequence, view.RequestedAt = sent.Sequence, sentAt
+		h.StoreView(view)
+	}
+	return view, err
 }

@@ -37,7 +37,8 @@ func (h *replyHistory) GetMemorySize() int {
 
 // Replies has what other members have reported of each head.
 type Replies struct {
-	heads     *Heads
+	heads *Heads
+	// mutex serializes RecordReply. A stored replyHistory is never modified.
 	mutex     sync.Mutex
 	histories *Cache[string, *replyHistory]
 }
@@ -68,8 +69,6 @@ func (r *Replies) RecordReply(view *delivery.View) {
 
 // FindRecentPartialView returns the last partial view of the head at start if it is younger than maxAge and shows no contention, or nil.
 func (r *Replies) FindRecentPartialView(start string, maxAge time.Duration) *delivery.View {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
 	history, found := r.histories.GetValue(start)
 	if !found || !history.view.IsPartial() || len(history.view.Intents) > 0 || time.Since(history.receivedAt) >= maxAge {
 		return nil
@@ -82,8 +81,6 @@ func (r *Replies) FindRecentPartialView(start string, maxAge time.Duration) *del
 
 // FindRevisionBefore returns a revision of the head at keys.Start that owned all of keys, and was stored before sequence.
 func (r *Replies) FindRevisionBefore(keys keyrange.Range, sequence uint64) (revision uint64, found bool) {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
 	if history, found := r.histories.GetValue(keys.Start); found && history.view.Keys.ContainsRange(keys) {
 		for _, observed := range slices.Backward(history.observations) {
 			if observed.sequence < sequence {

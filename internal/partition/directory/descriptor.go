@@ -1,6 +1,7 @@
 package directory
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -69,12 +70,12 @@ func OpenDirectory(ctx context.Context, client *storeio.Client) (*Directory, err
 		directory = newDirectory(client, descriptor)
 	}
 	directory.Format, format.names = format, directory.Names
-	if hasMarker := format.version.Load() != 0; !hasMarker {
-		if err := format.loadAnnouncement(ctx); err != nil {
+	if hasMarker := format.known.Load() != nil; !hasMarker {
+		if err := format.loadMissingMarker(ctx); err != nil {
 			return nil, err
 		}
 	}
-	if format.IsUpgradePending() {
+	if !format.IsWritable() {
 		client.SetWriteGate(format.checkPut)
 	}
 	return directory, nil
@@ -156,7 +157,9 @@ func createEmptyHeads(ctx context.Context, client *storeio.Client, id storeio.Da
 		if index+1 < len(starts) {
 			keys.End = starts[index+1]
 		}
-		return client.CreateObject(ctx, name, head.EncodeHead(head.NewHead(keys)))
+		empty := head.NewHead(keys)
+		empty.FormatVersion = cmp.Or(client.Settings.CreationFormatVersion, empty.FormatVersion)
+		return client.CreateObject(ctx, name, head.EncodeHead(empty))
 	})
 }
 

@@ -6,6 +6,7 @@
 package directory
 
 import (
+	"bytes"
 	"context"
 	"iter"
 	"math"
@@ -54,6 +55,8 @@ type Directory struct {
 type page struct {
 	// starts has the start keys of heads that are known to exist. It is replaced, never modified.
 	starts []string
+	// stored is the latest revision of the page that the instance has read or written.
+	stored listing
 	// loadedAt is zero until the page, or the one that it was split from, has been read.
 	loadedAt                             time.Time
 	isRefreshing, isRepairing, isPruning bool
@@ -237,18 +240,20 @@ func (d *Directory) updateState(change func()) {
 	change()
 }
 
-// loadPage reads a page, and the descriptor too if the page has been split.
+// loadPage reads a page, and the descriptor too if the range of the page has changed.
 func (d *Directory) loadPage(ctx context.Context, start string) (listing, error) {
 	name := d.Names.GetPageName(head.GetID(start))
 	object, err := d.client.GetRequiredObject(ctx, name)
 	if err != nil {
 		return listing{}, err
 	}
-	stored, err := decodeListing(codec.KindDirectoryPage, name, start, object)
-	if err != nil {
-		return listing{}, err
+	stored := listing{databaseID: d.Names.ID, end: start, starts: []string{start}, eTag: object.ETag} // That of a page that EraseStarts has emptied.
+	if !bytes.Equal(object.Body, removedPage) || start == "" {
+		if stored, err = decodeListing(codec.KindDirectoryPage, name, start, object); err != nil {
+			return listing{}, err
+		}
 	}
-	if stored.end != "" && d.getPageRange(start).EndsAfter(stored.end) {
+	if stored.end != d.getPageRange(start).End {
 		descriptor, err := readDescriptor(ctx, d.client)
 		if err != nil {
 			return listing{}, err
@@ -259,6 +264,7 @@ func (d *Directory) loadPage(ctx context.Context, start string) (listing, error)
 	defer d.mutex.Unlock()
 	d.addStartsLocked(stored.starts)
 	loaded := d.findPageLocked(Position{Key: start})
+	d.noticeRemovalsLocked(loaded, stored)
 	if loaded.loadedAt.IsZero() {
 		d.loadedCount++
 	}
@@ -324,6 +330,12 @@ func (d *Directory) setDescriptor(descriptor listing) {
 	defer d.mutex.Unlock()
 	if descriptor.databaseID != d.Names.ID || descriptor.revision <= d.descriptor.revision {
 		return
+	}
+	for _, start := range excludeStarts(d.descriptor.starts, descriptor.starts) {
+		index := findFloor(d.descriptor.starts, Position{Key: start})
+		d.removed.Add(start, struct{}{})
+		d.pages[index-1].loadedAt = time.Time{} // Its stored form gets the remaining start keys.
+		d.pages, d.descriptor.starts = slices.Delete(d.pages, index, index+1), excludeStarts(d.descriptor.starts, []string{start})
 	}
 	for _, start := range excludeStarts(descriptor.starts, d.descriptor.starts) {
 		index := findFloor(d.descriptor.starts, Position{Key: start})

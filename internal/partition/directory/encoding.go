@@ -30,12 +30,20 @@ func encodeListing(kind codec.Kind, content listing) []byte {
 
 // decodeListing decodes an object whose first start must be firstStart.
 func decodeListing(kind codec.Kind, name, firstStart string, object objectstore.Object) (listing, error) {
+	content, err := decodeAnyListing(kind, name, object)
+	if err == nil && content.starts[0] != firstStart {
+		return listing{}, failure.NewCorruptionError(name, "invalid start keys")
+	}
+	return content, err
+}
+
+func decodeAnyListing(kind codec.Kind, name string, object objectstore.Object) (listing, error) {
 	content := listing{eTag: object.ETag}
 	d, err := codec.OpenEnvelope(kind, object.Body)
 	if err == nil {
 		d.GetFixed(content.databaseID[:])
 		content.revision, content.end, content.starts = d.GetUint(), d.GetString(), codec.GetList(d, (*codec.Decoder).GetString)
-		if len(content.starts) == 0 || content.starts[0] != firstStart || !slices.IsSorted(content.starts) {
+		if len(content.starts) == 0 || !slices.IsSorted(content.starts) {
 			d.RecordError("invalid start keys")
 		}
 		err = d.FinishDecoding()

@@ -1,38 +1,33 @@
 package directory
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"sync/atomic"
 
-	"golang.org/x/sync/singleflight"
-
 	"github.com/nuvola-fleet/ledger/internal/base/failure"
 	"github.com/nuvola-fleet/ledger/internal/format/codec"
+	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/storeio"
 	"github.com/nuvola-fleet/ledger/objectstore"
 )
 
-// Format is what the creation marker states about a database.
+// Format is what an instance knows of the creation marker of its database.
 type Format struct {
 	client *storeio.Client
 	names  storeio.Names
-	// version is that of the marker's envelope.
-	version atomic.Int64
-	// hasLegacyValues is the marker's optional payload.
-	hasLegacyValues atomic.Bool
-
-	// These fields are used only while an upgrade is pending.
-	hasSearchedHeads atomic.Bool
-	sharedWork       singleflight.Group
+	// known is nil only within OpenDirectory.
+	known atomic.Pointer[marker]
 }
 
-// GetVersion returns the storage format of the database, as of the last ReloadMarker.
-func (f *Format) GetVersion() int { return cmp.Or(int(f.version.Load()), codec.FormatVersion) }
+// GetVersion returns the last storage format whose upgrade is complete.
+func (f *Format) GetVersion() int { return f.known.Load().version }
+
+// GetStage returns the stage of the upgrade to codec.FormatVersion.
+func (f *Format) GetStage() Stage { return f.known.Load().stage }
 
 // MayHaveLegacyValues reports whether format 1 has written the database, or an export that was imported into it.
-func (f *Format) MayHaveLegacyValues() bool { return f.GetVersion() == 1 || f.hasLegacyValues.Load() }
+func (f *Format) MayHaveLegacyValues() bool { return f.known.Load().hasLegacyValues }
 
 // ReloadMarker reads the creation marker.
 func (f *Format) ReloadMarker(ctx context.Context) error {
@@ -49,34 +44,51 @@ func (f *Format) readMarker(ctx context.Context) (objectstore.ETag, error) {
 	if err != nil {
 		return objectstore.NoETag, err
 	}
-	return object.ETag, f.decodeMarker(object.Body)
+	return object.ETag, f.recordStoredMarker(object.Body)
 }
 
-func (f *Format) decodeMarker(body []byte) error {
-	d, err := codec.OpenEnvelope(codec.KindProbe, body)
-	if err != nil {
-		return &failure.ObjectError{Name: creationMarkerName, Err: err}
-	}
-	if d.GetRemainingSize() > 0 && d.GetBool() {
-		f.hasLegacyValues.Store(true)
-	}
-	if known := f.version.Load(); int64(d.GetVersion()) > known {
-		f.version.CompareAndSwap(known, int64(d.GetVersion()))
-	}
-	return d.FinishDecoding()
-}
-
-// RecordLegacyValues stores the marker in the current format, with the flag that MayHaveLegacyValues reads.
-func (f *Format) RecordLegacyValues(ctx context.Context) error {
-	eTag, err := f.readMarker(ctx)
-	for err == nil && !f.hasLegacyValues.Load() {
-		object, _, swapErr := f.client.SwapObject(ctx, storeio.Swap{Name: creationMarkerName, Body: codec.SealEnvelope(codec.KindProbe, []byte{1}), ExpectedETag: eTag})
-		if swapErr != nil {
-			return swapErr
+func (f *Format) recordStoredMarker(body []byte) error {
+	stored, err := decodeMarker(body)
+	for err == nil {
+		known := f.known.Load()
+		if known != nil {
+			stored = stored.mergeMarker(*known)
 		}
-		eTag, err = object.ETag, f.decodeMarker(object.Body)
+		if f.known.CompareAndSwap(known, new(stored)) {
+			break
+		}
 	}
 	return err
+}
+
+// updateMarker merges change into the stored marker.
+func (f *Format) updateMarker(ctx context.Context, change marker) error {
+	eTag, err := f.readMarker(ctx)
+	for err == nil {
+		known := *f.known.Load()
+		if known.mergeMarker(change) == known {
+			break
+		}
+		var object objectstore.Object
+		swap := storeio.Swap{Name: creationMarkerName, Body: known.mergeMarker(change).encodeMarker(), ExpectedETag: eTag}
+		if object, _, err = f.client.SwapObject(ctx, swap); err == nil {
+			eTag, err = object.ETag, f.recordStoredMarker(object.Body)
+		}
+	}
+	return err
+}
+
+// RecordLegacyValues stores the flag that MayHaveLegacyValues reads.
+func (f *Format) RecordLegacyValues(ctx context.Context) error {
+	return f.updateMarker(ctx, marker{hasLegacyValues: true})
+}
+
+// AdvanceStage stores stage, unless the upgrade has reached it.
+func (f *Format) AdvanceStage(ctx context.Context, stage Stage) error {
+	if stage == StageComplete {
+		return f.updateMarker(ctx, newMarker(codec.FormatVersion))
+	}
+	return f.updateMarker(ctx, marker{stage: stage})
 }
 
 // AnnounceLegacyValues sets the flag of MayHaveLegacyValues for a database that has no marker yet.
@@ -84,25 +96,40 @@ func AnnounceLegacyValues(ctx context.Context, client *storeio.Client, names sto
 	return client.CreateObject(ctx, names.GetLegacyValuesName(), codec.SealEnvelope(codec.KindProbe, nil))
 }
 
-// loadAnnouncement reads what AnnounceLegacyValues has stored.
-func (f *Format) loadAnnouncement(ctx context.Context) error {
-	_, err := f.client.GetObject(ctx, f.names.GetLegacyValuesName(), objectstore.NoETag)
-	if err == nil {
-		f.hasLegacyValues.Store(true)
-	} else if errors.Is(err, objectstore.ErrNotFound) {
-		return nil
+// readInitialMarker returns the marker that the creator of the database stores. The creator's format is that of the first head.
+func (f *Format) readInitialMarker(ctx context.Context) (marker, error) {
+	name := f.names.GetHeadName(head.GetID(""))
+	object, err := f.client.GetRequiredObject(ctx, name)
+	if err != nil {
+		return marker{}, err
 	}
+	d, err := codec.OpenEnvelope(codec.KindHead, object.Body)
+	if err != nil {
+		return marker{}, &failure.ObjectError{Name: name, Err: err}
+	}
+	initial := newMarker(d.GetVersion())
+	if _, err = f.client.GetObject(ctx, f.names.GetLegacyValuesName(), objectstore.NoETag); errors.Is(err, objectstore.ErrNotFound) {
+		return initial, nil
+	}
+	initial.hasLegacyValues = true
+	return initial, err
+}
+
+// loadMissingMarker sets f.known for a database whose marker was absent.
+func (f *Format) loadMissingMarker(ctx context.Context) error {
+	initial, err := f.readInitialMarker(ctx)
+	if err == nil {
+		err = f.ReloadMarker(ctx) // An upgrade stores the marker before it rewrites the first head.
+	}
+	f.known.CompareAndSwap(nil, &initial)
 	return err
 }
 
-// createMarker stores the marker of a new database, with the announced flag.
+// createMarker stores the marker of a new database, unless version 0.1 has won the race to create that.
 func (f *Format) createMarker(ctx context.Context) error {
-	if err := f.loadAnnouncement(ctx); err != nil {
+	initial, err := f.readInitialMarker(ctx)
+	if err != nil || initial.version < codec.BaseVersion {
 		return err
 	}
-	var payload []byte
-	if f.hasLegacyValues.Load() {
-		payload = []byte{1}
-	}
-	return f.client.CreateObject(ctx, creationMarkerName, codec.SealEnvelope(codec.KindProbe, payload))
+	return f.client.CreateObject(ctx, creationMarkerName, initial.encodeMarker())
 }

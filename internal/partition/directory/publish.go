@@ -60,8 +60,8 @@ func (d *Directory) publishGroup(ctx context.Context, starts []string) error {
 			return err
 		}
 		keys := d.getPageRange(stored.starts[0])
-		if !keys.ContainsKey(starts[0]) {
-			continue // loadPage found that the page was split.
+		if !keys.ContainsKey(starts[0]) || keys.Start != stored.starts[0] {
+			continue // loadPage found that the page was split or removed.
 		}
 		count := len(selectStarts(starts, keys))
 		stored.end, stored.starts = keys.End, selectStarts(stored.starts, keys)
@@ -102,7 +102,9 @@ func (d *Directory) writePage(ctx context.Context, next listing) (stored listing
 	object, isStored, err := d.client.SwapObject(ctx, storeio.Swap{
 		Name: d.Names.GetPageName(head.GetID(next.starts[0])), Body: encodeListing(codec.KindDirectoryPage, next), ExpectedETag: next.eTag,
 	})
-	next.eTag = object.ETag
+	if next.eTag = object.ETag; isStored {
+		d.updateState(func() { d.noticeRemovalsLocked(d.findPageLocked(Position{Key: next.starts[0]}), next) })
+	}
 	return next, isStored, err
 }
 
@@ -115,7 +117,7 @@ func (d *Directory) splitPage(ctx context.Context, stored listing) error {
 	if err := createPages(ctx, d.client, d.Names, pieces[1:], stored.end); err != nil {
 		return err
 	}
-	if err := d.addPages(ctx, getFirstStarts(pieces[1:])); err != nil {
+	if err := d.updatePageList(ctx, func(starts []string) []string { return mergeStarts(starts, getFirstStarts(pieces[1:])) }); err != nil {
 		return err
 	}
 	stored.end, stored.starts = pieces[1][0], pieces[0]
@@ -141,16 +143,17 @@ func getFirstStarts(pieces [][]string) (starts []string) {
 	return starts
 }
 
-// addPages lists the pages with the ascending keys starts in the descriptor.
-func (d *Directory) addPages(ctx context.Context, starts []string) error {
+// updatePageList stores the result of edit as the start keys of the pages in the descriptor.
+func (d *Directory) updatePageList(ctx context.Context, edit func(starts []string) []string) error {
 	for ctx.Err() == nil {
 		d.mutex.RLock()
 		next := d.descriptor
 		d.mutex.RUnlock()
-		if len(excludeStarts(starts, next.starts)) == 0 {
+		starts := edit(next.starts)
+		if slices.Equal(starts, next.starts) {
 			return nil
 		}
-		next.revision, next.starts = next.revision+1, mergeStarts(next.starts, starts)
+		next.revision, next.starts = next.revision+1, starts
 		object, _, err := d.client.SwapObject(ctx, storeio.Swap{Name: DescriptorName, Body: encodeListing(codec.KindDescriptor, next), ExpectedETag: next.eTag})
 		if err != nil {
 			return err

@@ -27,10 +27,7 @@ func (d *Directory) RemoveStarts(keys keyrange.Range) {
 		if len(merged) == 0 {
 			continue
 		}
-		for _, start := range merged {
-			d.removed.Add(start, struct{}{})
-		}
-		if owner.starts = excludeStarts(owner.starts, merged); !owner.isPruning {
+		if d.forgetStartsLocked(owner, merged); !owner.isPruning {
 			owner.isPruning = true
 			d.client.Tasks.StartTask(policy.MaintenanceTimeout, func(ctx context.Context) { d.logFailure(ctx, d.prunePage(ctx, owner)) })
 		}

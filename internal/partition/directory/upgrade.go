@@ -2,133 +2,66 @@ package directory
 
 import (
 	"context"
-	"errors"
 	"fmt"
-	"maps"
-	"slices"
 	"strings"
-	"time"
 
-	"github.com/nuvola-fleet/ledger/internal/base/background"
 	"github.com/nuvola-fleet/ledger/internal/base/failure"
 	"github.com/nuvola-fleet/ledger/internal/format/codec"
 	"github.com/nuvola-fleet/ledger/objectstore"
 )
 
-// A database keeps the format of its creation marker until FinalizeUpgrade. Until then, these rules
-// keep the instances of the earlier release running, and a rollback possible:
-//
-//   - No PUT reaches an object that the earlier release reads.
-//   - A read that must advance a head's clock therefore fails, unless it runs under an Observation.
-//
-// Only an operator finalizes an upgrade, because an idle instance of the earlier release leaves no trace. The second
-// release converted format 1 without that step and kept the marker, so a head in a later format counts as finalization.
+// A database keeps its format until an operator finalizes the upgrade, because an idle instance of an earlier release leaves
+// no trace. Until then this release writes a database of codec.BaseVersion in that format, and only reads an older one.
 
-// errUpgradePending matches objectstore.ErrRejected, because all layers already handle credentials that cannot write.
-var errUpgradePending error = pendingError{}
+// errReadOnlyFormat matches objectstore.ErrRejected, because all layers already handle credentials that cannot write.
+var errReadOnlyFormat error = readOnlyFormatError{}
 
-type pendingError struct{}
+type readOnlyFormatError struct{}
 
-func (pendingError) Error() string {
-	return fmt.Sprintf(`%v: the database has storage format 1; stop all instances of the first release, and run "ledger upgrade --finalize"`, failure.ErrUpgradePending)
+func (readOnlyFormatError) Error() string {
+	return fmt.Sprintf(`%v: the database has storage format 1; stop all instances of earlier versions, and run "ledger upgrade --finalize"`, failure.ErrUpgradePending)
 }
 
-func (pendingError) Unwrap() []error {
+func (readOnlyFormatError) Unwrap() []error {
 	return []error{failure.ErrUpgradePending, objectstore.ErrRejected}
 }
 
-var errHeadConverted = errors.New("a head has a later format than 1")
+// IsUpgradePending reports whether an earlier release may still use the database. It sends no request, so true may be outdated.
+// A transaction whose closure gets true commits before any RequireCurrentFormat succeeds, or runs again.
+func (f *Format) IsUpgradePending() bool { return f.GetStage() < StageActivating }
 
-// IsUpgradePending reports whether the database has a format that this release does not write.
-func (f *Format) IsUpgradePending() bool { return f.GetVersion() < codec.FormatVersion }
-
-// FinalizeUpgrade lets all instances write the current format. It cannot be undone.
-func (f *Format) FinalizeUpgrade(ctx context.Context) error {
-	if !f.IsUpgradePending() {
-		return nil
-	}
-	// The marker is read after the listing, so these exports were taken while the upgrade was pending.
-	exports, err := f.client.ListObjects(ctx, f.names.GetExportPrefix())
-	if err == nil {
-		err = f.ReloadMarker(ctx)
-	}
-	if err != nil || !f.IsUpgradePending() {
-		return err
-	}
-	for _, export := range exports {
-		// The heads have not stored its timestamp, so no increment may continue it.
-		_, err := f.client.PutIdempotently(ctx, export.Name, codec.SealEnvelope(codec.KindProbe, nil), export.ETag)
-		if err != nil && !errors.Is(err, objectstore.ErrPreconditionFailed) {
-			return err
-		}
-	}
-	return f.RecordLegacyValues(ctx)
-}
-
-// checkPut is the client's write gate. It passes the side objects that an export and FinalizeUpgrade write.
-func (f *Format) checkPut(ctx context.Context, name string) error {
-	if name == creationMarkerName || name == f.names.GetRegistryName() || strings.HasPrefix(name, f.names.GetExportPrefix()) {
-		return nil
-	}
-	return f.RequireCurrentFormat(ctx)
-}
-
-// RequireCurrentFormat returns ErrUpgradePending until the upgrade is finalized.
+// RequireCurrentFormat returns ErrUpgradePending until the upgrade to codec.FormatVersion is complete. Until then it reads the marker.
 func (f *Format) RequireCurrentFormat(ctx context.Context) error {
-	if !f.IsUpgradePending() {
+	if f.GetStage() == StageComplete {
 		return nil
 	}
-	if err := f.RefreshState(ctx); err != nil || !f.IsUpgradePending() {
+	if err := f.ReloadMarker(ctx); err != nil || f.GetStage() == StageComplete {
 		return err
 	}
-	return errUpgradePending
+	return fmt.Errorf(`%w: this call needs storage format %d, and the database has format %d; when all instances run this version, run "ledger upgrade --finalize"`,
+		failure.ErrUpgradePending, codec.FormatVersion, f.GetVersion())
 }
 
-// RefreshState notices that another instance has finalized the upgrade or, once per instance, converted a head.
-func (f *Format) RefreshState(ctx context.Context) error {
-	if err := f.ReloadMarker(ctx); err != nil || f.GetVersion() != 1 || f.hasSearchedHeads.Load() {
+// IsWritable reports whether this release may write the database. It sends no request, so false may be outdated.
+func (f *Format) IsWritable() bool {
+	return f.GetVersion() >= codec.BaseVersion || f.GetStage() > StagePending
+}
+
+// RequireWritableFormat returns ErrUpgradePending unless this release may write the database.
+func (f *Format) RequireWritableFormat(ctx context.Context) error {
+	if f.IsWritable() {
+		return nil
+	}
+	if err := f.ReloadMarker(ctx); err != nil || f.IsWritable() {
 		return err
 	}
-	return f.runShared(ctx, "search", func(ctx context.Context) error {
-		eTags, err := f.listHeads(ctx)
-		if err == nil {
-			err = f.finalizeIfConverted(ctx, slices.Sorted(maps.Keys(eTags)))
-		}
-		f.hasSearchedHeads.Store(err == nil)
-		return err
-	})
+	return errReadOnlyFormat
 }
 
-// runShared waits for work, which concurrent callers share. It outlives them, so calls with short deadlines succeed afterwards.
-func (f *Format) runShared(ctx context.Context, name string, work func(context.Context) error) error {
-	select {
-	case result := <-f.sharedWork.DoChan(name, func() (any, error) {
-		ctx, cancel := context.WithTimeout(f.client.Tasks.GetContext(), time.Minute)
-		defer cancel()
-		return nil, work(ctx)
-	}):
-		return result.Err
-	case <-ctx.Done():
-		return fmt.Errorf("%w: searching for converted heads: %w", failure.ErrUpgradePending, ctx.Err())
+// checkPut is the client's write gate. It passes the objects that an upgrade writes before the database is writable.
+func (f *Format) checkPut(ctx context.Context, name string) error {
+	if name == creationMarkerName || strings.HasPrefix(name, f.names.GetExportPrefix()) {
+		return nil
 	}
-}
-
-func (f *Format) listHeads(ctx context.Context) (map[string]objectstore.ETag, error) {
-	eTags := map[string]objectstore.ETag{}
-	return eTags, f.client.VisitObjects(ctx, f.names.GetHeadPrefix(), func(info objectstore.ObjectInfo) { eTags[info.Name] = info.ETag })
-}
-
-// finalizeIfConverted finalizes the upgrade if one of the heads called names is no longer in format 1.
-func (f *Format) finalizeIfConverted(ctx context.Context, names []string) error {
-	err := background.RunParallel(ctx, len(names), func(ctx context.Context, index int) error {
-		object, err := f.client.GetRequiredObject(ctx, names[index])
-		if d, openErr := codec.OpenEnvelope(codec.KindHead, object.Body); openErr == nil && d.GetVersion() > 1 {
-			return errHeadConverted
-		}
-		return err
-	})
-	if errors.Is(err, errHeadConverted) {
-		return f.FinalizeUpgrade(ctx)
-	}
-	return err
+	return f.RequireWritableFormat(ctx)
 }

@@ -63,7 +63,10 @@ func (s *Sweeper) listFormerOwners(ctx context.Context, keys keyrange.Set) ([]st
 	if err == nil && hasMerges {
 		heads, err = s.listHeadRanges(ctx)
 	}
-	isOwner := func(h *head.Head) bool { return keys.OverlapsRange(h.Keys) }
+	// A retired head no longer leads to its parent.
+	isOwner := func(h *head.Head) bool {
+		return keys.OverlapsRange(keyrange.Range{Start: h.Keys.Start, End: h.OriginalEnd})
+	}
 	isLowerNeighbor := func(h *head.Head) bool {
 		return slices.ContainsFunc(copiedStarts, func(start string) bool { return directory.Position{Key: start, IsBefore: true}.IsIn(h.Keys) })
 	}
@@ -83,16 +86,25 @@ func (s *Sweeper) listHeadRanges(ctx context.Context) (heads []*head.Head, err e
 		defer mutex.Unlock()
 		// The clones keep the list from retaining every head's payload.
 		heads = append(heads, &head.Head{Contents: head.Contents{
-			Keys:   keyrange.Range{Start: strings.Clone(stored.Keys.Start), End: strings.Clone(stored.Keys.End)},
-			Parent: strings.Clone(stored.Parent), Phase: stored.Phase, IsCopied: stored.IsCopied,
+			Keys:        keyrange.Range{Start: strings.Clone(stored.Keys.Start), End: strings.Clone(stored.Keys.End)},
+			OriginalEnd: strings.Clone(stored.OriginalEnd), Parent: strings.Clone(stored.Parent), Phase: stored.Phase, IsCopied: stored.IsCopied,
 		}})
 		return nil
 	})
 	return heads, err
 }
 
-// VisitStoredHeads calls visit, in parallel, for the heads in any phase whose object names include accepts.
+// VisitStoredHeads calls visit, in parallel, for the heads in any phase whose object names include accepts, except retired ones.
 func (s *Sweeper) VisitStoredHeads(ctx context.Context, include func(name string) bool, visit func(context.Context, *head.Head) error) error {
+	return s.visitHeadObjects(ctx, include, func(ctx context.Context, stored *head.Head) error {
+		if stored.Retirement != nil {
+			return nil
+		}
+		return visit(ctx, stored)
+	})
+}
+
+func (s *Sweeper) visitHeadObjects(ctx context.Context, include func(name string) bool, visit func(context.Context, *head.Head) error) error {
 	var names []string
 	err := s.manager.Store.VisitObjects(ctx, s.manager.Directory.Names.GetHeadPrefix(), func(info objectstore.ObjectInfo) {
 		if include(info.Name) {
@@ -125,12 +137,12 @@ func (s *Sweeper) readStoredHead(ctx context.Context, name string) (*head.Head, 
 
 // sweepCompletely finishes the merge or split of the head at start, and sweeps its objects until none is deferred.
 func (s *Sweeper) sweepCompletely(ctx context.Context, start string) error {
-	view, err := s.manager.RetireHead(ctx, start)
+	view, err := s.manager.Maintenance.RetireHead(ctx, start)
 	if err != nil {
 		return err
 	}
 	if len(view.GetUncreatedLinks()) > 0 {
-		if err := s.manager.FinishSplit(ctx, view); err != nil {
+		if err := s.manager.Maintenance.FinishSplit(ctx, view); err != nil {
 			return err
 		}
 	}

@@ -29,6 +29,8 @@ func (p *pass) checkObject(ctx context.Context, id tree.ObjectID, freshness part
 		return nil, nil
 	case err != nil:
 		return nil, &failure.ObjectError{Name: name, Err: err}
+	case node != nil && p.view.Retirement != nil:
+		return nil, nil // The search needs the start key. The sweep before the retirement has left only installed nodes, and none can be added.
 	case node != nil && p.endRevision != 0 && node.ID.BaseRevision >= p.endRevision:
 		return nil, nil
 	case node != nil:

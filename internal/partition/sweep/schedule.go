@@ -20,8 +20,10 @@ import (
 )
 
 const (
-	// The heads of an erasure are swept again after Settings.ErasureSweepDelay, and after lastSweepFactor times that.
-	lastSweepFactor = 96
+	// The heads of an erasure are swept again after Settings.ErasureSweepDelay, and after secondSweepFactor times that.
+	// A process may be paused for any time, so the sweeps never end: the interval doubles, up to maxIntervalFactor times the delay.
+	secondSweepFactor = 96
+	maxIntervalFactor = 32 * secondSweepFactor
 	// Erasures within ErasureSweepDelay / resolutionDivisor share one PUT of the schedule.
 	resolutionDivisor = 15
 	// scheduleCheckInterval is the time between two reads of the schedule by an instance that serves calls.
@@ -80,7 +82,7 @@ func findSweep(sweeps []scheduledSweep, id tree.HeadID) (index int, isListed boo
 	return slices.BinarySearchFunc(sweeps, id, func(sweep scheduledSweep, id tree.HeadID) int { return bytes.Compare(sweep.headID[:], id[:]) })
 }
 
-// pollSchedule runs due sweeps from each erasure of this instance until the schedule is empty.
+// pollSchedule runs due sweeps from each erasure of this instance until its second sweep.
 func (s *Scheduler) pollSchedule(ctx context.Context) {
 	for {
 		select {
@@ -88,8 +90,8 @@ func (s *Scheduler) pollSchedule(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		}
-		for isEmpty := false; !isEmpty && background.SleepFor(ctx, s.resolution+s.delay) == nil; {
-			isEmpty = s.checkSchedule(ctx)
+		for isSettled := false; !isSettled && background.SleepFor(ctx, s.resolution+s.delay) == nil; {
+			isSettled = s.checkSchedule(ctx)
 		}
 	}
 }
@@ -102,25 +104,26 @@ func (s *Scheduler) NoticeCall() {
 	}
 }
 
-func (s *Scheduler) checkSchedule(ctx context.Context) (isEmpty bool) {
-	isEmpty, err := s.RunDueSweeps(ctx)
+func (s *Scheduler) checkSchedule(ctx context.Context) (isSettled bool) {
+	isSettled, err := s.RunDueSweeps(ctx)
 	if ctx.Err() == nil {
 		s.manager.Telemetry.ReportFailure(ctx, "sweep after erasure", err)
 	}
-	return isEmpty
+	return isSettled
 }
 
-// RunDueSweeps runs the sweeps that are due, and reports whether none remains scheduled.
-func (s *Scheduler) RunDueSweeps(ctx context.Context) (isEmpty bool, err error) {
+// RunDueSweeps runs the sweeps that are due, and reports whether all heads have had their second sweep.
+func (s *Scheduler) RunDueSweeps(ctx context.Context) (isSettled bool, err error) {
 	cleanHeads := sync.OnceValue(func() error { return s.cleanHeads(ctx) })
+	sweepRetiredHeads := sync.OnceValue(func() error { return s.SweepRetiredHeads(ctx) })
 	for {
 		var claimed []scheduledSweep
 		now := s.manager.Settings.GetWallTime()
 		// A claim postpones the sweep, so another instance repeats it if this one stops.
-		isEmpty, err = s.updateSchedule(ctx, func(sweeps []scheduledSweep) []scheduledSweep {
+		isSettled, err = s.updateSchedule(ctx, func(sweeps []scheduledSweep) []scheduledSweep {
 			claimed = nil
 			for index, sweep := range sweeps {
-				if sweep.erasureTime.Sub(now) > s.resolution+s.delay || sweep.dueTime.Sub(now) > s.resolution+(lastSweepFactor+1)*s.delay {
+				if sweep.erasureTime.Sub(now) > s.resolution+s.delay || sweep.dueTime.Sub(now) > s.resolution+s.delay+s.getInterval(now.Sub(sweep.erasureTime)) {
 					sweeps[index] = scheduledSweep{sweep.headID, now, now.Add(s.delay)} // A clock that was ahead must not postpone the sweep.
 				} else if len(claimed) < maxClaimedHeadCount && !sweep.dueTime.After(now) {
 					claimed, sweeps[index].dueTime = append(claimed, sweep), now.Add(s.delay)
@@ -129,9 +132,9 @@ func (s *Scheduler) RunDueSweeps(ctx context.Context) (isEmpty bool, err error) 
 			return sweeps
 		})
 		if err != nil || len(claimed) == 0 {
-			return isEmpty, err
+			return isSettled, err
 		}
-		if err := errors.Join(cleanHeads(), s.repeatSweeps(ctx, claimed)); err != nil {
+		if err := errors.Join(cleanHeads(), s.repeatSweeps(ctx, claimed, sweepRetiredHeads)); err != nil {
 			return false, err
 		}
 		if _, err := s.updateSchedule(ctx, func(sweeps []scheduledSweep) []scheduledSweep { return s.completeSweeps(sweeps, claimed, now) }); err != nil {
@@ -140,9 +143,10 @@ func (s *Scheduler) RunDueSweeps(ctx context.Context) (isEmpty bool, err error) 
 	}
 }
 
-func (s *Scheduler) repeatSweeps(ctx context.Context, claimed []scheduledSweep) error {
+func (s *Scheduler) repeatSweeps(ctx context.Context, claimed []scheduledSweep, sweepRetiredHeads func() error) error {
 	names := s.manager.Directory.Names
-	return background.RunParallel(ctx, len(claimed)+1, func(ctx context.Context, index int) error {
+	var hasRetiredHead atomic.Bool
+	err := background.RunParallel(ctx, len(claimed)+1, func(ctx context.Context, index int) error {
 		if index == len(claimed) {
 			return s.SweepOutboxesAndLoads(ctx)
 		}
@@ -150,8 +154,16 @@ func (s *Scheduler) repeatSweeps(ctx context.Context, claimed []scheduledSweep) 
 		if err != nil {
 			return err
 		}
+		if stored.Retirement != nil {
+			hasRetiredHead.Store(true)
+			return nil
+		}
 		return s.sweepCompletely(ctx, strings.Clone(stored.Keys.Start))
 	})
+	if err != nil || !hasRetiredHead.Load() {
+		return err
+	}
+	return sweepRetiredHeads()
 }
 
 // SweepOutboxesAndLoads removes the copies of data that belong to no head: old requests, and the objects of loads that cannot complete.
@@ -160,7 +172,7 @@ func (s *Sweeper) SweepOutboxesAndLoads(ctx context.Context) error {
 	return errors.Join(outbox.ScrubOutboxes(ctx, store, names, s.manager.Settings.ReclaimDelay), bulk.ReclaimAbandonedLoads(ctx, store, names.ID))
 }
 
-// completeSweeps gives each of completed, which began at startTime, its next due time, or removes it.
+// completeSweeps gives each of completed, which began at startTime, its next due time.
 func (s *Scheduler) completeSweeps(sweeps, completed []scheduledSweep, startTime time.Time) []scheduledSweep {
 	for _, sweep := range completed {
 		index, isListed := findSweep(sweeps, sweep.headID)
@@ -170,17 +182,22 @@ func (s *Scheduler) completeSweeps(sweeps, completed []scheduledSweep, startTime
 		switch erasureTime := sweeps[index].erasureTime; {
 		case startTime.Sub(erasureTime) < s.delay:
 			sweeps[index].dueTime = erasureTime.Add(s.delay)
-		case startTime.Sub(erasureTime) < lastSweepFactor*s.delay:
-			sweeps[index].dueTime = erasureTime.Add(lastSweepFactor * s.delay)
+		case startTime.Sub(erasureTime) < secondSweepFactor*s.delay:
+			sweeps[index].dueTime = erasureTime.Add(secondSweepFactor * s.delay)
 		default:
-			sweeps = slices.Delete(sweeps, index, index+1)
+			sweeps[index].dueTime = startTime.Add(s.getInterval(startTime.Sub(erasureTime)))
 		}
 	}
 	return sweeps
 }
 
+// getInterval returns the time to the next sweep after the second, for an erasure of age.
+func (s *Scheduler) getInterval(age time.Duration) time.Duration {
+	return min(max(age, secondSweepFactor*s.delay), maxIntervalFactor*s.delay)
+}
+
 // updateSchedule calls edit with the stored sweeps, in order of head ID, until its result is stored.
-func (s *Scheduler) updateSchedule(ctx context.Context, edit func([]scheduledSweep) []scheduledSweep) (isEmpty bool, err error) {
+func (s *Scheduler) updateSchedule(ctx context.Context, edit func([]scheduledSweep) []scheduledSweep) (isSettled bool, err error) {
 	sweeps, err := storeio.ListObject[scheduledSweep]{
 		Client: s.manager.Store, Name: s.manager.Directory.Names.GetSweepScheduleName(), Kind: codec.KindSweepSchedule,
 		PutItem: func(e *codec.Encoder, sweep scheduledSweep) {
@@ -194,5 +211,8 @@ func (s *Scheduler) updateSchedule(ctx context.Context, edit func([]scheduledSwe
 			return sweep
 		},
 	}.UpdateItems(ctx, edit)
-	return err == nil && len(sweeps) == 0, err
+	isRecent := func(sweep scheduledSweep) bool {
+		return sweep.dueTime.Sub(sweep.erasureTime) < 2*secondSweepFactor*s.delay
+	}
+	return err == nil && !slices.ContainsFunc(sweeps, isRecent), err
 }

@@ -139,7 +139,7 @@ func (s *Sweeper) SweepHead(ctx context.Context, view *partition.View, isFull bo
 			return p.report, err
 		}
 	}
-	return p.report, s.manager.CleanUpHead(ctx, view, edit)
+	return p.report, s.manager.Maintenance.CleanUpHead(ctx, view, edit)
 }
 
 // SweepListedObjects sweeps ids, which were written for the head at start.
@@ -223,6 +223,9 @@ func (p *pass) sweepRevisions(ctx context.Context, start, end uint64) error {
 func (p *pass) sweepPrefixes(ctx context.Context, minRevision uint64, prefixes ...string) error {
 	var objects []tree.ObjectID
 	headID := head.GetID(p.view.Keys.Start)
+	if p.view.Retirement != nil {
+		headID = p.view.Retirement.ID
+	}
 	for _, prefix := range prefixes {
 		err := p.manager.Store.VisitObjects(ctx, prefix, func(info objectstore.ObjectInfo) {
 			if id, isValid := p.manager.Directory.Names.ParseObjectName(headID, info.Name); isValid && info.Size > maxMarkerSize && id.BaseRevision >= minRevision &&
@@ -273,8 +276,10 @@ func (p *pass) sweepObjects(ctx context.Context, objects []tree.ObjectID) error 
 	if err := p.raiseHorizons(ctx, blocked); err != nil {
 		return err
 	}
-	if p.view, err = p.manager.LoadHeadByStart(ctx, p.view.Keys.Start); err != nil {
-		return err
+	if p.view.Retirement == nil {
+		if p.view, err = p.manager.LoadHeadByStart(ctx, p.view.Keys.Start); err != nil {
+			return err
+		}
 	}
 	objects = nil
 	for _, object := range blocked {

@@ -62,61 +62,61 @@ func (s *StoredAssignment) setObject(object objectstore.Object) error {
 	return nil
 }
 
-func (m *Mesh) storeViewLocked(current *view, assignment *placement.Assignment) {
+func (t *peerTable) storeViewLocked(current *view, assignment *placement.Assignment) {
 	current.table.Store(placement.NewTable(current.ids, assignment))
-	m.view.Store(current)
-	background.NotifyChannel(m.tableChanged)
+	t.view.Store(current)
+	background.NotifyChannel(t.tableChanged)
 }
 
 // installAssignment ignores a version that is not later than the current one.
-func (m *Mesh) installAssignment(assignment *placement.Assignment) {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	if assignment.Version <= m.getTable().Version {
+func (t *peerTable) installAssignment(assignment *placement.Assignment) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if assignment.Version <= t.getTable().Version {
 		return
 	}
-	_, moved := m.getTable().ListMoves(assignment)
+	_, moved := t.getTable().ListMoves(assignment)
 	for _, unit := range moved {
-		if unit.Member == m.self.ID {
-			m.handoverAt.Store(int64(m.store.GetUptime()))
-		} else if p := m.peers[unit.Member]; p != nil && p.getHealth() != placement.Healthy {
-			m.requestCheckLocked(p) // This instance may have missed its recovery.
+		if unit.Member == t.self.ID {
+			t.handoverAt.Store(int64(t.store.GetUptime()))
+		} else if p := t.peers[unit.Member]; p != nil && p.getHealth() != placement.Healthy {
+			t.pings.requestCheckLocked(p) // This instance may have missed its recovery.
 		}
 	}
-	m.storeViewLocked(m.view.Load(), assignment)
+	t.storeViewLocked(t.view.Load(), assignment)
 }
 
 // GetHandoverTime returns the uptime at which this instance last gained a unit from another member, or 0.
-func (m *Mesh) GetHandoverTime() time.Duration { return time.Duration(m.handoverAt.Load()) }
+func (t *Topology) GetHandoverTime() time.Duration { return time.Duration(t.handoverAt.Load()) }
 
-func (m *Mesh) reloadAssignment(ctx context.Context) error {
-	ctx, cancel := context.WithTimeout(ctx, m.store.GetDelay(policy.RosterChangeTimeout))
+func (c *coordinator) reloadAssignment(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, c.store.GetDelay(policy.RosterChangeTimeout))
 	defer cancel()
-	stored := NewStoredAssignment(m.store, m.names)
+	stored := NewStoredAssignment(c.store, c.names)
 	err := stored.LoadAssignment(ctx)
-	m.installAssignment(stored.Assignment)
+	c.table.installAssignment(stored.Assignment)
 	return err
 }
 
-func (m *Mesh) receiveAssignment(encoded []byte) error {
+func (c *coordinator) receiveAssignment(encoded []byte) error {
 	assignment, err := placement.DecodeAssignment(encoded)
 	if err == nil {
-		m.installAssignment(assignment)
+		c.table.installAssignment(assignment)
 	}
 	return err
 }
 
 // observeAssignment fetches the assignment of the member id in the background, if version is later than this instance's.
-func (m *Mesh) observeAssignment(id MemberID, version uint32) {
-	if version <= m.getTable().Version || m.isFetching.Swap(true) {
+func (c *coordinator) observeAssignment(id MemberID, version uint32) {
+	if version <= c.getTable().Version || c.isFetching.Swap(true) {
 		return
 	}
-	m.Tasks.StartGoroutine(func(ctx context.Context) {
-		defer m.isFetching.Store(false)
+	c.Tasks.StartGoroutine(func(ctx context.Context) {
+		defer c.isFetching.Store(false)
 		ctx, cancel := context.WithTimeout(ctx, policy.MaxPingTimeout)
 		defer cancel()
-		if encoded, err := m.callControl(ctx, id, controlFetchAssignment, nil); err == nil { // The next reply starts another fetch.
-			m.reportFailure(ctx, m.receiveAssignment(encoded))
+		if encoded, err := c.caller.callControl(ctx, id, controlFetchAssignment, nil); err == nil { // The next reply starts another fetch.
+			c.reportFailure(ctx, c.receiveAssignment(encoded))
 		}
 	})
 }

@@ -18,10 +18,10 @@ const unreachableWarning = "ledger: another instance cannot reach this one"
 
 // connectNewMembers keeps handshakes out of the latency of calls. All members connect to a new one,
 // so they spread that over time as they do their reports to the coordinator.
-func (m *Mesh) connectNewMembers(ctx context.Context) {
+func (m *pingMonitor) connectNewMembers(ctx context.Context) {
 	for {
 		select {
-		case <-m.tableChanged:
+		case <-m.table.tableChanged:
 		case <-ctx.Done():
 			return
 		}
@@ -37,15 +37,15 @@ func (m *Mesh) connectNewMembers(ctx context.Context) {
 
 // connectMembers pings those of ids, which is sorted, that this instance has not contacted. Each instance begins with a
 // different one. It pauses for as long as each handshake took, and uses only idle CPU time.
-func (m *Mesh) connectMembers(ctx context.Context, ids []MemberID) {
+func (m *pingMonitor) connectMembers(ctx context.Context, ids []MemberID) {
 	startIndex, _ := slices.BinarySearch(ids, m.self.ID)
 	for _, id := range slices.Concat(ids[startIndex:], ids[:startIndex]) {
 		var p *peer
-		m.mutex.Lock()
-		if known := m.peers[id]; (known == nil || known.repliedAt.IsZero() && len(known.calls) == 0) && !id.IsClient() && m.getHealth(id) == placement.Healthy {
-			p = m.getPeerLocked(id)
+		m.table.mutex.Lock()
+		if known := m.table.peers[id]; (known == nil || known.repliedAt.IsZero() && len(known.calls) == 0) && !id.IsClient() && m.getHealth(id) == placement.Healthy {
+			p = m.table.getPeerLocked(id)
 		}
-		m.mutex.Unlock()
+		m.table.mutex.Unlock()
 		if p == nil {
 			continue
 		}
@@ -67,7 +67,7 @@ type addressChecker interface {
 }
 
 // checkOwnAddress logs a wrong advertised address. The members that this instance has dialed reach it over that connection, and never suspect it.
-func (m *Mesh) checkOwnAddress(ctx context.Context) {
+func (m *pingMonitor) checkOwnAddress(ctx context.Context) {
 	checker, isChecker := m.Settings.Peers.(addressChecker)
 	if !isChecker || background.SleepFor(ctx, policy.MaxPingBackoff) != nil { // A proxy may start with the instance.
 		return

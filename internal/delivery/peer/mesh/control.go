@@ -19,14 +19,14 @@ const (
 	controlLeave
 )
 
-// callControl returns the reply of a member, which must not be a legacy one.
-func (m *Mesh) callControl(ctx context.Context, id MemberID, method Method, payload []byte) ([]byte, error) {
+// callControl returns the reply of a member.
+func (c *Caller) callControl(ctx context.Context, id MemberID, method Method, payload []byte) ([]byte, error) {
 	var reply message
 	var err error
-	if request := (message{kind: kindControl, method: method, payload: payload}); id == m.self.ID {
-		reply = m.serveControl(ctx, request)
+	if request := (message{kind: kindControl, method: method, payload: payload}); id == c.self.ID {
+		reply = c.server.serveControl(ctx, request)
 	} else {
-		reply, err = m.sendCall(ctx, id, request)
+		reply, err = c.sendCall(ctx, id, request)
 	}
 	switch reply.kind {
 	case kindSuccess:
@@ -38,27 +38,27 @@ func (m *Mesh) callControl(ctx context.Context, id MemberID, method Method, payl
 	}
 }
 
-func (m *Mesh) serveControl(ctx context.Context, request message) message {
-	ctx, cancel := context.WithTimeout(ctx, m.getCallTimeout())
+func (s *server) serveControl(ctx context.Context, request message) message {
+	ctx, cancel := context.WithTimeout(ctx, s.getCallTimeout())
 	defer cancel()
 	var e codec.Encoder
 	var err error
 	switch d := codec.TakeBytes(request.payload); request.method {
 	case controlProveAccess:
-		err = m.serveProof(ctx, d)
+		err = s.membership.serveProof(ctx, d)
 	case controlProbeStore:
-		err = m.serveProbe(ctx, d)
+		err = s.fitness.serveProbe(ctx, d)
 	case controlReport:
-		err = m.serveReport(d)
+		err = s.coordinator.serveReport(d)
 	case controlFetchAssignment:
-		e.Bytes = m.getTable().GetEncoding()
+		e.Bytes = s.getTable().GetEncoding()
 	case controlLeave:
-		err = m.serveLeave(ctx, d)
-		e.Bytes = m.getTable().GetEncoding()
+		err = s.coordinator.serveLeave(ctx, d)
+		e.Bytes = s.getTable().GetEncoding()
 	case controlPrepareMoves:
-		err = m.prepareMoves(ctx, request.payload)
+		err = s.coordinator.prepareMoves(ctx, request.payload)
 	case controlInstallAssignment:
-		err = m.receiveAssignment(request.payload)
+		err = s.coordinator.receiveAssignment(request.payload)
 	default:
 		err = fmt.Errorf("control method %d is unknown", request.method)
 	}

@@ -18,9 +18,18 @@ import (
 // Each worker reports its load to the coordinator, an ordinary worker that writes the next assignment. The role has no lease.
 // Two coordinators only race for one conditional PUT, and calls fail over without any.
 
-// coordinator has the reports that this instance has received.
+// coordinator reports the load of this instance, follows the assignment, and plans it while this instance has that role.
 type coordinator struct {
-	isRunning atomic.Bool
+	*Topology
+	table   *peerTable
+	pings   *pingMonitor
+	caller  *Caller
+	fitness *fitnessMonitor
+
+	prepareMove MovePreparer
+	// isFetching is set during a fetch of the assignment from a peer.
+	isFetching atomic.Bool
+	isRunning  atomic.Bool
 
 	mutex   sync.Mutex
 	tracker placement.Tracker
@@ -30,123 +39,116 @@ type coordinator struct {
 	roundWaiters []chan struct{}
 }
 
-func (m *Mesh) findCoordinator() MemberID {
-	if !m.isMember() || m.Tasks.IsDraining() {
-		return 0
-	}
-	return m.getTable().FindCoordinator(m.getHealth)
-}
-
 // getReportInterval is shorter at first. After a restart of the fleet no unit is assigned, and half of the roster is dead.
-func (m *Mesh) getReportInterval() time.Duration {
-	if m.store.GetUptime() < 2*time.Duration(policy.EvictionDelay) {
-		return placement.GetReportInterval(m.GetWorkerCount() / 3)
+func (c *coordinator) getReportInterval() time.Duration {
+	if c.store.GetUptime() < 2*time.Duration(policy.EvictionDelay) {
+		return placement.GetReportInterval(c.GetWorkerCount() / 3)
 	}
-	return placement.GetReportInterval(m.GetWorkerCount())
+	return placement.GetReportInterval(c.GetWorkerCount())
 }
 
-func (m *Mesh) sendReports(ctx context.Context) {
-	for measuredAt := time.Now(); background.SleepFor(ctx, m.Settings.AddJitter(m.getReportInterval())) == nil; {
-		report := m.work.meter.TakeReport(time.Since(measuredAt))
-		report.Member, report.Uptime, report.Unreachable = m.self.ID, m.store.GetUptime()-m.view.Load().changedAt, m.listUnreachable()
+func (c *coordinator) sendReports(ctx context.Context) {
+	for measuredAt := time.Now(); background.SleepFor(ctx, c.Settings.AddJitter(c.getReportInterval())) == nil; {
+		report := c.fitness.work.meter.TakeReport(time.Since(measuredAt))
+		report.Member, report.Uptime, report.Unreachable = c.self.ID, c.store.GetUptime()-c.view.Load().changedAt, c.table.listUnreachable()
 		measuredAt = time.Now()
-		m.work.hasUnits.Store(len(report.Units) > 0)
-		if id := m.findCoordinator(); id == 0 && m.isMember() && m.GetWorkerCount() == 0 {
-			m.reportFailure(ctx, m.reloadAssignment(ctx)) // All workers are drained, so no coordinator notices that one is resumed.
-		} else if id != m.self.ID {
-			if _, err := m.callControl(ctx, id, controlReport, placement.EncodeReport(report)); err == nil {
-				m.recordRoundTrip(id, time.Since(measuredAt))
+		c.fitness.work.hasUnits.Store(len(report.Units) > 0)
+		if id := c.findCoordinator(); id == 0 && c.isMember() && c.GetWorkerCount() == 0 {
+			c.reportFailure(ctx, c.reloadAssignment(ctx)) // All workers are drained, so no coordinator notices that one is resumed.
+		} else if id != c.self.ID {
+			if _, err := c.caller.callControl(ctx, id, controlReport, placement.EncodeReport(report)); err == nil {
+				c.pings.recordRoundTrip(id, time.Since(measuredAt))
 			}
 		} else {
-			m.recordReport(report)
+			c.recordReport(report)
 		}
 	}
 }
 
 // listUnreachable returns the workers that this instance has failed to reach most recently.
-func (m *Mesh) listUnreachable() (ids []MemberID) {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	current := m.view.Load()
+func (t *peerTable) listUnreachable() (ids []MemberID) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	current := t.view.Load()
 	for index, id := range current.ids {
-		if current.getHealth(index) == placement.Down && id.IsWorker() && m.peers[id] != nil && !m.peers[id].unreachableAt.IsZero() {
+		if current.getHealth(index) == placement.Down && id.IsWorker() && t.peers[id] != nil && !t.peers[id].unreachableAt.IsZero() {
 			ids = append(ids, id)
 		}
 	}
 	slices.SortStableFunc(ids, func(first, second MemberID) int {
-		return m.peers[second].unreachableAt.Compare(m.peers[first].unreachableAt)
+		return t.peers[second].unreachableAt.Compare(t.peers[first].unreachableAt)
 	})
 	return ids[:min(len(ids), placement.MaxUnreachableCount)]
 }
 
-func (m *Mesh) serveReport(d *codec.Decoder) error {
+func (c *coordinator) serveReport(d *codec.Decoder) error {
 	report, err := placement.DecodeReport(d)
 	if err == nil {
-		m.recordReport(report)
+		c.recordReport(report)
 	}
 	return err
 }
 
-func (m *Mesh) recordReport(report *placement.Report) {
+func (c *coordinator) recordReport(report *placement.Report) {
 	for _, id := range report.Unreachable {
-		m.CheckSilentMember(id, policy.PlanInterval)
+		c.pings.CheckSilentMember(id, policy.PlanInterval)
 	}
-	if m.findCoordinator() == m.self.ID && !m.coordinator.isRunning.Swap(true) {
-		m.Tasks.StartGoroutine(m.runCoordinator)
+	if c.findCoordinator() == c.self.ID && !c.isRunning.Swap(true) {
+		c.Tasks.StartGoroutine(c.runCoordinator)
 	}
-	if m.isUnreachable(report.Member) {
-		m.CheckMember(report.Member)
+	if c.table.isUnreachable(report.Member) {
+		c.pings.CheckMember(report.Member)
 	}
-	m.coordinator.mutex.Lock()
-	defer m.coordinator.mutex.Unlock()
-	if m.coordinator.tracker.RecordReport(report, time.Now()); report.Member != m.self.ID {
-		m.coordinator.heardAt = time.Now()
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.tracker.RecordReport(report, time.Now()); report.Member != c.self.ID {
+		c.heardAt = time.Now()
 	}
 }
 
 // runCoordinator runs for as long as this instance considers itself the coordinator.
-func (m *Mesh) runCoordinator(ctx context.Context) {
-	defer m.coordinator.isRunning.Store(false)
-	run := coordinatorRun{Mesh: m, stored: NewStoredAssignment(m.store, m.names)}
+func (c *coordinator) runCoordinator(ctx context.Context) {
+	defer c.isRunning.Store(false)
+	run := coordinatorRun{coordinator: c, stored: NewStoredAssignment(c.store, c.names)}
 	interval, startedAt := policy.PlanInterval, time.Now()
-	for background.SleepFor(ctx, interval-time.Since(startedAt)) == nil && m.findCoordinator() == m.self.ID {
+	for background.SleepFor(ctx, interval-time.Since(startedAt)) == nil && c.findCoordinator() == c.self.ID {
 		startedAt = time.Now()
 		err := run.runRound(ctx)
 		if interval = min(2*interval, policy.RosterPollInterval); err == nil {
 			interval = policy.PlanInterval
 		}
-		m.reportFailure(ctx, err)
+		c.reportFailure(ctx, err)
 	}
 }
 
 // takeSnapshot also pings the members of the assignment whose reports are overdue.
-func (m *Mesh) takeSnapshot() *placement.Snapshot {
-	m.coordinator.mutex.Lock()
-	snapshot := m.coordinator.tracker.TakeSnapshot(m.observeWorkers(m.coordinator.heardAt), m.Settings.MaxSchedulingDelay, time.Now())
-	m.coordinator.mutex.Unlock()
-	assignedIDs, hasQuorum := m.getTable().ListMembers(), snapshot.HasQuorum()
+func (c *coordinator) takeSnapshot() *placement.Snapshot {
+	c.mutex.Lock()
+	snapshot := c.tracker.TakeSnapshot(c.table.observeWorkers(c.heardAt), c.Settings.MaxSchedulingDelay, time.Now())
+	c.mutex.Unlock()
+	assignedIDs, hasQuorum := c.getTable().ListMembers(), snapshot.HasQuorum()
 	for _, member := range snapshot.Members {
 		if _, isAssigned := slices.BinarySearch(assignedIDs, member.ID); isAssigned && !member.IsReporting && hasQuorum {
-			m.CheckSilentMember(member.ID, policy.IdlePingInterval)
+			c.pings.CheckSilentMember(member.ID, policy.IdlePingInterval)
 		}
 	}
 	return snapshot
 }
 
 // observeWorkers counts the time for which a member is unreachable only until heardAt. After that, this instance may be the one that is cut off.
-func (m *Mesh) observeWorkers(heardAt time.Time) (observations []placement.Observation) {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	if time.Since(m.isolation.reconnectedAt) < 2*policy.MaxPingBackoff {
+func (t *peerTable) observeWorkers(heardAt time.Time) (observations []placement.Observation) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if time.Since(t.isolation.reconnectedAt) < 2*policy.MaxPingBackoff {
 		heardAt = time.Time{} // Its opinions date from its own outage.
 	}
-	for _, member := range m.view.Load().members {
+	for _, member := range t.view.Load().members {
 		if !member.ID.IsWorker() {
 			continue
 		}
-		observation := placement.Observation{ID: member.ID, Health: m.getHealth(member.ID), IsSuspected: member.SuspectedVersion != 0}
+		observation := placement.Observation{ID: member.ID, Health: t.getHealth(member.ID), IsSuspected: member.SuspectedVersion != 0}
 		observation.Host, _, _ = net.SplitHostPort(member.Address) // Addresses of another form count as one machine.
-		if p := m.peers[member.ID]; p == nil && member.ID != m.self.ID ||
+		if p := t.peers[member.ID]; p == nil && member.ID != t.self.ID ||
 			p != nil && p.flags.getHealth() == placement.Healthy && heardAt.Sub(p.unreachableAt) < policy.PlanInterval {
 			observation.Health = placement.Healthy
 		}
@@ -157,7 +159,7 @@ func (m *Mesh) observeWorkers(heardAt time.Time) (observations []placement.Obser
 
 // coordinatorRun is the state of runCoordinator.
 type coordinatorRun struct {
-	*Mesh
+	*coordinator
 	stored   *StoredAssignment
 	loadedAt time.Time
 }
@@ -165,12 +167,12 @@ type coordinatorRun struct {
 func (r *coordinatorRun) runRound(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, r.getCallTimeout())
 	defer cancel()
-	r.coordinator.mutex.Lock()
-	for _, waiter := range r.coordinator.roundWaiters {
+	r.mutex.Lock()
+	for _, waiter := range r.roundWaiters {
 		defer close(waiter)
 	}
-	r.coordinator.roundWaiters = nil
-	r.coordinator.mutex.Unlock()
+	r.roundWaiters = nil
+	r.mutex.Unlock()
 	snapshot, mayBalance := r.takeSnapshot(), time.Since(r.loadedAt) >= policy.BalanceInterval
 	if mayBalance && r.mayPlan(snapshot) {
 		startedAt := time.Now()
@@ -208,9 +210,9 @@ func (r *coordinatorRun) updateAssignment(ctx context.Context, snapshot *placeme
 		}
 		moved, _ := table.ListMoves(next)
 		r.Telemetry.AddCount(telemetry.PeerUnitMoved, len(moved))
-		r.coordinator.mutex.Lock()
-		r.coordinator.tracker.RecordMoves(moved, time.Now())
-		r.coordinator.mutex.Unlock()
+		r.mutex.Lock()
+		r.tracker.RecordMoves(moved, time.Now())
+		r.mutex.Unlock()
 	}
 	if r.stored.Version > r.getTable().Version {
 		r.publishAssignment(ctx, r.stored.Assignment)

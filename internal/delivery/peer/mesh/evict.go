@@ -23,7 +23,7 @@ type suspicion struct {
 //
 // The healthy member that precedes a failed one in order of ID acts first. The others wait longer
 // with their distance, so that one failure costs few PUTs.
-func (m *Mesh) evictMembers(ctx context.Context, current *view, suspicions *suspicionTable) error {
+func (m *membership) evictMembers(ctx context.Context, current *view, suspicions *suspicionTable) error {
 	var unreachable, expired []MemberID
 	isDue, healthyCount, now, seen := false, uint(0), time.Now(), suspicionTable{}
 	selfIndex, _ := current.findMember(m.self.ID)
@@ -38,7 +38,7 @@ func (m *Mesh) evictMembers(ctx context.Context, current *view, suspicions *susp
 				expired = append(expired, member.ID)
 			}
 		case current.getHealth(index) == placement.Down:
-			if overdue = m.getSuspicionOverdue(member.ID); overdue > 0 {
+			if overdue = m.table.getSuspicionOverdue(member.ID); overdue > 0 {
 				unreachable = append(unreachable, member.ID)
 			}
 		default:
@@ -50,7 +50,7 @@ func (m *Mesh) evictMembers(ctx context.Context, current *view, suspicions *susp
 	if *suspicions = seen; !isDue {
 		return nil
 	}
-	_, err := m.changeRoster(ctx, current, func(next *roster) {
+	_, err := m.roster.changeRoster(ctx, current, func(next *roster) {
 		for _, id := range unreachable {
 			index, _ := next.findMember(id)
 			next.members[index].SuspectedVersion = next.version
@@ -64,18 +64,18 @@ func (m *Mesh) evictMembers(ctx context.Context, current *view, suspicions *susp
 
 // getSuspicionOverdue is positive if the member should be a suspect. The time between
 // suspicions doubles while the member clears them and stays unreachable.
-func (m *Mesh) getSuspicionOverdue(id MemberID) time.Duration {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	p := m.peers[id]
+func (t *peerTable) getSuspicionOverdue(id MemberID) time.Duration {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	p := t.peers[id]
 	if p == nil || p.unreachableAt.IsZero() {
 		return 0
 	}
-	if m.IsIsolated() && time.Since(p.unreachableAt) < policy.FaultMemory || time.Since(m.isolation.reconnectedAt) < 2*policy.MaxPingBackoff {
+	if t.IsIsolated() && time.Since(p.unreachableAt) < policy.FaultMemory || time.Since(t.isolation.reconnectedAt) < 2*policy.MaxPingBackoff {
 		return 0 // If all peer traffic is cut, all members would suspect each other and object.
 	}
 	if p.suspectedAt.After(p.unreachableAt) {
-		return time.Since(p.suspectedAt) - min(m.store.GetDelay(policy.EvictionDelay)+p.suspectedAt.Sub(p.unreachableAt), policy.MaxSuspicionDelay)
+		return time.Since(p.suspectedAt) - min(t.store.GetDelay(policy.EvictionDelay)+p.suspectedAt.Sub(p.unreachableAt), policy.MaxSuspicionDelay)
 	}
 	return time.Since(p.unreachableAt) - policy.MaxPingTimeout
 }

@@ -13,9 +13,19 @@ import (
 // An instance whose work is late compares itself with its peers, and gives up its units if the cause is its own.
 // It tells them directly, so that they fail over without the coordinator and without the store.
 
-// fitnessMonitor is the state of monitorFitness.
+// fitnessMonitor decides whether this instance has the CPU time and the store access for its units.
 type fitnessMonitor struct {
-	*Mesh
+	*Topology
+	table  *peerTable
+	pings  *pingMonitor
+	caller *Caller
+
+	work work
+	cpu  cpuMonitor
+	// Tests replace getCPUTime.
+	getCPUTime func() time.Duration
+
+	// Only monitorFitness uses the other fields.
 	storeBackoff placement.Backoff
 	// lastPeerDelay is the duration of the peers' probes at comparedAt. peerDelay is the lower
 	// of the last two, as the few peers of one comparison may have shared the fault.
@@ -25,21 +35,20 @@ type fitnessMonitor struct {
 	hasStoreFault, isResigned bool
 }
 
-func (m *Mesh) monitorFitness(ctx context.Context) {
-	f := &fitnessMonitor{Mesh: m}
-	for background.SleepFor(ctx, policy.FitnessCheckInterval) == nil && !m.Tasks.IsDraining() {
-		m.work.meter.RecordLag(m.getLag())
-		m.checkCPU()
+func (f *fitnessMonitor) monitorFitness(ctx context.Context) {
+	for background.SleepFor(ctx, policy.FitnessCheckInterval) == nil && !f.Tasks.IsDraining() {
+		f.work.meter.RecordLag(f.getLag())
+		f.checkCPU()
 		f.checkStore(ctx)
 	}
 }
 
-// Resign fails the running calls, and gives up all units until a probe of the store succeeds.
-func (m *Mesh) Resign() {
-	if current := m.service.term.Load(); current != nil && !current.hasEnded.Swap(true) {
-		current.cancel()
-		m.Telemetry.CountEvent(telemetry.PeerResigned)
-		m.announceState()
+// endTerm is Mesh.Resign.
+func (f *fitnessMonitor) endTerm() {
+	if current := f.service.term.Load(); current != nil && !current.hasEnded.Swap(true) {
+		current.cancelCalls()
+		f.Telemetry.CountEvent(telemetry.PeerResigned)
+		f.table.announceState()
 	}
 }
 
@@ -59,9 +68,9 @@ func (f *fitnessMonitor) checkStore(ctx context.Context) {
 	}
 	wasResigned := f.isResigned
 	if f.isResigned = f.storeBackoff.UpdateBackoff(f.hasStoreFault, policy.MinUnfitTime, time.Now()); f.isResigned {
-		f.Resign()
+		f.endTerm()
 	} else if wasResigned {
 		f.service.beginTerm()
-		f.announceState()
+		f.table.announceState()
 	}
 }

@@ -46,44 +46,44 @@ func (p *peer) addFlags(flags messageFlags) bool {
 }
 
 // recordRequest records the flags of a caller. It pings one that may have recovered.
-func (m *Mesh) recordRequest(caller transport.Key, request message) {
-	current := m.view.Load()
+func (t *peerTable) recordRequest(caller transport.Key, request message) {
+	current := t.view.Load()
 	index, isFound := current.findKey(caller)
-	if isFound && request.flags.getHealth() == placement.Healthy && m.isolation.shouldPingCaller.Swap(false) {
-		m.CheckMember(current.ids[index])
+	if isFound && request.flags.getHealth() == placement.Healthy && t.isolation.shouldPingCaller.Swap(false) {
+		t.pings.CheckMember(current.ids[index])
 	}
 	if !isFound || request.kind != kindStateChange && request.flags.getHealth() == current.getHealth(index) {
 		return
 	}
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	p := m.getPeerLocked(current.ids[index])
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	p := t.getPeerLocked(current.ids[index])
 	if p == nil {
 		return
 	}
-	if p.addFlags(request.flags) && p.flags&flagLeaving != 0 && len(m.listUnits(p.id)) > 0 {
-		m.requestCheckLocked(p) // Its reply shows whether a later assignment has moved those.
+	if p.addFlags(request.flags) && p.flags&flagLeaving != 0 && len(t.listUnits(p.id)) > 0 {
+		t.pings.requestCheckLocked(p) // Its reply shows whether a later assignment has moved those.
 	}
-	m.publishHealthLocked(p)
+	t.publishHealthLocked(p)
 	if request.flags.getHealth() < p.getHealth() && (request.kind == kindStateChange || time.Since(p.calledAt) >= policy.MaxPingTimeout) {
 		p.calledAt = time.Now()
-		m.requestCheckLocked(p)
+		t.pings.requestCheckLocked(p)
 	}
 }
 
 // announceState tells the reachable peers that the flags of this instance have changed.
-func (m *Mesh) announceState() {
-	request := message{kind: kindStateChange, payload: binary.BigEndian.AppendUint64(nil, uint64(m.self.ID))}
-	ids, timeout := m.view.Load().ids, m.getPingTimeout()+overload.GetLagTime(m.getLag())
-	if m.service.isCPULimited.Load() {
-		ids = m.listSuccessors()
+func (t *peerTable) announceState() {
+	request := message{kind: kindStateChange, payload: binary.BigEndian.AppendUint64(nil, uint64(t.self.ID))}
+	ids, timeout := t.view.Load().ids, t.pings.getPingTimeout()+overload.GetLagTime(t.getLag())
+	if t.service.isCPULimited.Load() {
+		ids = t.listSuccessors()
 	}
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
 	for _, id := range ids {
-		if p := m.peers[id]; p != nil && p.unreachableAt.IsZero() {
-			m.Tasks.StartTask(timeout, func(ctx context.Context) {
-				_, _ = m.exchangeMessages(ctx, p, request) // The next message between the two has the same effect.
+		if p := t.peers[id]; p != nil && p.unreachableAt.IsZero() {
+			t.Tasks.StartTask(timeout, func(ctx context.Context) {
+				_, _ = t.caller.exchangeMessages(ctx, p, request) // The next message between the two has the same effect.
 			})
 		}
 	}
@@ -91,13 +91,13 @@ func (m *Mesh) announceState() {
 
 // listSuccessors returns the members that an instance without CPU time tells so: the coordinator,
 // those that take over its units, and a few others. A message to each member would take it seconds.
-func (m *Mesh) listSuccessors() []MemberID {
-	ids := []MemberID{m.findCoordinator()}
-	for _, unit := range m.listUnits(m.self.ID) {
-		successor, _ := m.FindOwner(unit.ID)
+func (t *Topology) listSuccessors() []MemberID {
+	ids := []MemberID{t.findCoordinator()}
+	for _, unit := range t.listUnits(t.self.ID) {
+		successor, _ := t.FindOwner(unit.ID)
 		ids = append(ids, successor)
 	}
-	for id := range m.iterateRandomPeers() {
+	for id := range t.iterateRandomPeers() {
 		if len(ids) > maxFanOut {
 			break
 		}
@@ -105,8 +105,4 @@ func (m *Mesh) listSuccessors() []MemberID {
 	}
 	slices.Sort(ids)
 	return slices.Compact(ids)
-}
-
-func (m *Mesh) listUnits(id MemberID) []placement.Unit {
-	return slices.DeleteFunc(slices.Clone(m.getTable().Units), func(unit placement.Unit) bool { return unit.Member != id })
 }

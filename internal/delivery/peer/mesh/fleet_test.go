@@ -86,7 +86,7 @@ func (f *testFleet) createInstanceOn(peers transport.Transport, database storeio
 	}
 	member.Mesh = NewMesh(client, storeio.NewNames(database))
 	member.getLag = func() time.Duration { return time.Duration(member.schedulingDelay.Load()) }
-	member.getCPUTime = func() time.Duration { return client.GetUptime() * time.Duration(member.cpuPercentage.Load()) / 100 }
+	member.fitness.getCPUTime = func() time.Duration { return client.GetUptime() * time.Duration(member.cpuPercentage.Load()) / 100 }
 	member.HandleMoves(f.prepareMove)
 	member.HandleMethod(methodEcho, func(_ context.Context, payload []byte) ([]byte, error) { return payload, nil })
 	member.HandleMethod(methodSleep, func(ctx context.Context, payload []byte) ([]byte, error) {

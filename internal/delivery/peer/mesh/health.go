@@ -6,6 +6,7 @@ import (
 	"math"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -16,6 +17,24 @@ import (
 )
 
 var errPingTimeout = errors.New("no reply to a ping")
+
+// peerTable has the health of each member that this instance has contacted, and installs each new view.
+type peerTable struct {
+	*Topology
+	pings  *pingMonitor
+	caller *Caller
+
+	// tableChanged has a value after a new roster or assignment.
+	tableChanged chan struct{}
+
+	// mutex guards the fields below, those of the peers, and changes to view.
+	mutex sync.Mutex
+	peers map[MemberID]*peer
+	// checkCount counts the running calls of checkPeer.
+	checkCount int
+	// calledAt is the start of the last call, and recoveredAt the end of the last long outage of a member.
+	calledAt, recoveredAt time.Time
+}
 
 // peer is what this instance knows about the health of one member.
 type peer struct {
@@ -69,50 +88,50 @@ func (p *peer) getHealth() placement.Health {
 }
 
 // getPeerLocked returns nil unless id is another member of the roster.
-func (m *Mesh) getPeerLocked(id MemberID) *peer {
-	if p := m.peers[id]; p != nil {
+func (t *peerTable) getPeerLocked(id MemberID) *peer {
+	if p := t.peers[id]; p != nil {
 		return p
 	}
-	current := m.view.Load()
+	current := t.view.Load()
 	index, isFound := slices.BinarySearch(current.ids, id)
-	if !isFound || id == m.self.ID {
+	if !isFound || id == t.self.ID {
 		return nil
 	}
 	p := &peer{id: id, endpoint: current.members[index].Endpoint}
 	p.endpoint.Address = strings.Clone(p.endpoint.Address) // It would keep the whole roster in memory.
-	m.peers[id] = p
+	t.peers[id] = p
 	return p
 }
 
-func (m *Mesh) isUnreachable(id MemberID) bool {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	return m.peers[id] != nil && !m.peers[id].unreachableAt.IsZero()
+func (t *peerTable) isUnreachable(id MemberID) bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.peers[id] != nil && !t.peers[id].unreachableAt.IsZero()
 }
 
-func (m *Mesh) isLeaving(member Member) bool {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	return m.peers[member.ID] != nil && m.peers[member.ID].flags&flagLeaving != 0
+func (t *peerTable) isLeaving(member Member) bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.peers[member.ID] != nil && t.peers[member.ID].flags&flagLeaving != 0
 }
 
 // beginCall returns nil if the member is unknown or down.
-func (m *Mesh) beginCall(id MemberID, call *pendingCall) *peer {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	p := m.getPeerLocked(id)
+func (t *peerTable) beginCall(id MemberID, call *pendingCall) *peer {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	p := t.getPeerLocked(id)
 	if p == nil || !p.unreachableAt.IsZero() || p.flags&flagResigned != 0 && !call.isControl {
 		return nil
 	}
 	if p.watchdog == nil {
 		p.calls = map[*pendingCall]struct{}{}
-		p.watchdog = time.AfterFunc(call.pingDelay, func() { m.checkCalls(p) })
+		p.watchdog = time.AfterFunc(call.pingDelay, func() { t.checkCalls(p) })
 	}
 	if len(p.calls) == 0 || call.startedAt.Add(call.pingDelay).Before(p.watchdogAt) {
 		p.resetWatchdog(call.startedAt, call.pingDelay)
 	}
 	p.calls[call], call.peerLag = struct{}{}, p.getRecentLag(call.startedAt)
-	m.calledAt = call.startedAt
+	t.calledAt = call.startedAt
 	return p
 }
 
@@ -124,18 +143,18 @@ func (p *peer) getRecentLag(now time.Time) time.Duration {
 	return p.lag
 }
 
-func (m *Mesh) endCall(p *peer, call *pendingCall) {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
+func (t *peerTable) endCall(p *peer, call *pendingCall) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
 	if delete(p.calls, call); len(p.calls) == 0 {
 		p.watchdog.Stop()
 	}
 }
 
 // checkCalls pings a member that has sent no reply during the ping delay of one of its calls.
-func (m *Mesh) checkCalls(p *peer) {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
+func (t *peerTable) checkCalls(p *peer) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
 	if len(p.calls) == 0 {
 		return
 	}
@@ -152,7 +171,7 @@ func (m *Mesh) checkCalls(p *peer) {
 			(*cancel)() // That failure has been forgotten, and the next ping would wait for it.
 		}
 		p.hasLateCall = true
-		m.requestCheckLocked(p)
+		t.pings.requestCheckLocked(p)
 	}
 	p.resetWatchdog(time.Now(), delay)
 }
@@ -162,64 +181,64 @@ func (p *peer) resetWatchdog(now time.Time, delay time.Duration) {
 	p.watchdog.Reset(delay)
 }
 
-func (m *Mesh) recordReply(p *peer, reply message, sentAt time.Time) {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	m.endIsolationLocked()
+func (t *peerTable) recordReply(p *peer, reply message, sentAt time.Time) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.endIsolationLocked()
 	previousHealth, isFirstReply := p.getHealth(), p.repliedAt.IsZero()
 	p.repliedAt, p.lag = time.Now(), reply.lag
 	if !p.addFlags(reply.flags) && !sentAt.Before(p.flaggedAt) {
 		p.flags &= reply.flags
 	}
 	if sentAt.Before(p.unreachableAt) {
-		m.requestCheckLocked(p) // The reply may have been sent before the failure.
+		t.pings.requestCheckLocked(p) // The reply may have been sent before the failure.
 	} else if !p.unreachableAt.IsZero() {
 		if time.Since(p.unreachableAt) > policy.MaxPingTimeout {
-			m.recoveredAt = p.repliedAt
+			t.recoveredAt = p.repliedAt
 		}
 		p.unreachableAt = time.Time{}
 	}
 	if p.getHealth() != previousHealth || isFirstReply {
-		m.publishHealthLocked(p)
+		t.publishHealthLocked(p)
 	}
 }
 
 // markUnreachable fails the calls to p.
-func (m *Mesh) markUnreachable(p *peer, cause error) {
-	m.mutex.Lock()
+func (t *peerTable) markUnreachable(p *peer, cause error) {
+	t.mutex.Lock()
 	wasReachable := p.unreachableAt.IsZero()
 	if wasReachable {
 		isReset := p.checkRequested == nil && !p.repliedAt.IsZero()
 		p.unreachableAt, p.hasTimedOut = time.Now(), errors.Is(cause, errPingTimeout)
-		if m.publishHealthLocked(p); isReset {
-			m.requestCheckLocked(p)
+		if t.publishHealthLocked(p); isReset {
+			t.pings.requestCheckLocked(p)
 		}
 		for call := range p.calls {
 			call.cancel()
 		}
 	}
-	isFirstTimeout := wasReachable && p.hasTimedOut && m.recordTimeoutLocked() // Any other failure costs a caller no time.
+	isFirstTimeout := wasReachable && p.hasTimedOut && t.recordTimeoutLocked() // Any other failure costs a caller no time.
 	isLost := wasReachable && p.hasTimedOut && p.repliedAt.IsZero()
-	m.mutex.Unlock()
+	t.mutex.Unlock()
 	if isLost {
-		m.checkAfterLostMember()
+		t.pings.checkAfterLostMember()
 	}
 	if isFirstTimeout {
-		m.checkRandomPeers(policy.ProbedPeerCount - 1)
+		t.pings.checkRandomPeers(policy.ProbedPeerCount - 1)
 	}
 	if wasReachable {
-		m.Telemetry.CountEvent(telemetry.PeerUnreachable)
-		m.Settings.Logger.Debug("ledger: peer is unreachable", "address", p.endpoint.Address, "error", cause)
+		t.Telemetry.CountEvent(telemetry.PeerUnreachable)
+		t.Settings.Logger.Debug("ledger: peer is unreachable", "address", p.endpoint.Address, "error", cause)
 	}
 }
 
 // publishHealthLocked passes the state of p to FindOwner.
-func (m *Mesh) publishHealthLocked(p *peer) {
-	current := m.view.Load()
-	if index, isFound := slices.BinarySearch(current.ids, p.id); isFound && m.peers[p.id] == p {
+func (t *peerTable) publishHealthLocked(p *peer) {
+	current := t.view.Load()
+	if index, isFound := slices.BinarySearch(current.ids, p.id); isFound && t.peers[p.id] == p {
 		current.setHealth(index, p.getHealth())
 	}
 	if p.getHealth() != placement.Healthy {
-		m.startCheckLocked(p)
+		t.pings.startCheckLocked(p)
 	}
 }

@@ -82,7 +82,7 @@ func TestCPULimitedMemberGivesUpOwnership(t *testing.T) {
 	runFleet(t, 10, func(t *testing.T, f *testFleet) {
 		caller, owner := f.instances[0], f.instances[1]
 		hash := owner.findOwnedHash()
-		owner.CheckMember(caller.GetSelf()) // It announces its state only on open connections.
+		owner.pings.CheckMember(caller.GetSelf()) // It announces its state only on open connections.
 		owner.schedulingDelay.Store(int64(30 * time.Millisecond))
 		t.Log(f.waitUntil("ownership has moved", 2*time.Second, func() bool { return !owner.isOwnerFor(caller, hash) && !owner.isOwnerFor(owner, hash) }))
 		if err := caller.callSleep(owner, 0); err != nil {
@@ -131,9 +131,9 @@ func TestReorderedRepliesDoNotHideResignation(t *testing.T) {
 	runFleet(t, 2, func(t *testing.T, f *testFleet) {
 		caller, p := f.instances[0], &peer{checkRequested: make(chan struct{}, 1)}
 		pingSentAt := time.Now().Add(-time.Millisecond)
-		caller.recordReply(p, message{}, pingSentAt)
-		caller.recordReply(p, message{flags: flagResigned}, pingSentAt.Add(-time.Second))
-		if caller.recordReply(p, message{}, pingSentAt); p.flags&flagResigned == 0 {
+		caller.table.recordReply(p, message{}, pingSentAt)
+		caller.table.recordReply(p, message{flags: flagResigned}, pingSentAt.Add(-time.Second))
+		if caller.table.recordReply(p, message{}, pingSentAt); p.flags&flagResigned == 0 {
 			t.Fatal("isResigned=false, expected true")
 		}
 	})
@@ -142,7 +142,7 @@ func TestReorderedRepliesDoNotHideResignation(t *testing.T) {
 func TestReplyFromBeforeFailureDoesNotRestoreMember(t *testing.T) {
 	runFleet(t, 1, func(t *testing.T, f *testFleet) {
 		p := &peer{unreachableAt: time.Now(), checkRequested: make(chan struct{}, 1)}
-		if f.instances[0].recordReply(p, message{}, time.Now().Add(-time.Millisecond)); p.unreachableAt.IsZero() || len(p.checkRequested) != 1 {
+		if f.instances[0].table.recordReply(p, message{}, time.Now().Add(-time.Millisecond)); p.unreachableAt.IsZero() || len(p.checkRequested) != 1 {
 			t.Fatalf("isDown=%v with %d requested checks, expected true and 1", !p.unreachableAt.IsZero(), len(p.checkRequested))
 		}
 	})
@@ -177,7 +177,7 @@ func TestIsolatedInstanceHasNoOwnerUntilPeerReplies(t *testing.T) {
 		time.Sleep(time.Second)
 		caller.node.SetCut(true, true)
 		for _, member := range f.instances[1:4] {
-			caller.CheckMember(member.GetSelf())
+			caller.pings.CheckMember(member.GetSelf())
 		}
 		f.waitUntil("no other member is an owner", 500*time.Millisecond, func() bool { return countOwners() == 0 })
 		f.network.HealFaults()
@@ -195,9 +195,9 @@ func TestForgottenFailureIsDetectedAgainAtOnce(t *testing.T) {
 			if err := caller.callSleep(owner, 0); !errors.Is(err, ErrUnavailable) || time.Since(startedAt) > time.Second {
 				t.Fatalf("err=%v after %v, expected ErrUnavailable within 1s", err, time.Since(startedAt))
 			}
-			caller.mutex.Lock()
-			caller.forgetFailuresLocked(startedAt)
-			caller.mutex.Unlock()
+			caller.table.mutex.Lock()
+			caller.table.forgetFailuresLocked(startedAt)
+			caller.table.mutex.Unlock()
 		}
 	})
 }
@@ -206,11 +206,11 @@ func TestOwnerWithReachableCallerIsNotIsolated(t *testing.T) {
 	runFleet(t, 2, func(t *testing.T, f *testFleet) {
 		caller, owner := f.instances[0], f.instances[1]
 		time.Sleep(time.Second)
-		owner.mutex.Lock()
+		owner.table.mutex.Lock()
 		for range 3 {
-			owner.recordTimeoutLocked()
+			owner.table.recordTimeoutLocked()
 		}
-		owner.mutex.Unlock()
+		owner.table.mutex.Unlock()
 		if err := caller.callSleep(owner, 20*time.Millisecond); err != nil || owner.isolation.period.Load() != nil {
 			t.Fatalf("err=%v period=%v, expected a call that ends the isolation", err, owner.isolation.period.Load())
 		}

@@ -13,7 +13,7 @@ type isolation struct {
 	// shouldPingCaller follows a timeout. An owner makes few calls, so only its callers can show that its network works.
 	shouldPingCaller atomic.Bool
 
-	// The mutex of the Mesh guards the other fields. lostCount members have timed out since the last reply of any, the first at firstLostAt.
+	// peerTable.mutex guards the other fields. lostCount members have timed out since the last reply of any, the first at firstLostAt.
 	lostCount   int
 	firstLostAt time.Time
 	// reconnectedAt is the time of the reply that ended the last isolation.
@@ -33,8 +33,8 @@ func (i *isolation) resetIsolation() {
 }
 
 // getIsolatedTime returns for how long IsIsolated has been true, or 0.
-func (m *Mesh) getIsolatedTime() time.Duration {
-	if period := m.isolation.period.Load(); period != nil && period.endsAt.IsZero() {
+func (t *Topology) getIsolatedTime() time.Duration {
+	if period := t.isolation.period.Load(); period != nil && period.endsAt.IsZero() {
 		return max(time.Since(period.startsAt), 0)
 	}
 	return 0
@@ -42,44 +42,44 @@ func (m *Mesh) getIsolatedTime() time.Duration {
 
 // isFlapping reports whether this instance has been isolated repeatedly. It then counts as degraded.
 // The coordinator cannot be relied on to notice that, as it may be this instance.
-func (m *Mesh) isFlapping() bool {
-	period := m.isolation.period.Load()
-	return period != nil && period.isFlapping && m.IsIsolated()
+func (t *Topology) isFlapping() bool {
+	period := t.isolation.period.Load()
+	return period != nil && period.isFlapping && t.IsIsolated()
 }
 
 // IsIsolated reports whether this instance reaches no other member.
-func (m *Mesh) IsIsolated() bool {
-	period := m.isolation.period.Load()
+func (t *Topology) IsIsolated() bool {
+	period := t.isolation.period.Load()
 	return period != nil && time.Since(period.startsAt) >= 0 && (period.endsAt.IsZero() || time.Since(period.endsAt) < 0)
 }
 
 // recordTimeoutLocked reports whether a member is the first to time out since the last reply of any.
-func (m *Mesh) recordTimeoutLocked() (isFirst bool) {
-	i := &m.isolation
+func (t *peerTable) recordTimeoutLocked() (isFirst bool) {
+	i := &t.isolation
 	i.shouldPingCaller.Store(true)
 	if i.lostCount++; i.lostCount == 1 {
 		i.firstLostAt = time.Now()
 	}
-	if m.IsIsolated() { // It sends few messages then, so one timeout has to suffice.
-		i.period.Store(&isolatedPeriod{startsAt: i.firstLostAt, isFlapping: m.isFlapping()})
+	if t.IsIsolated() { // It sends few messages then, so one timeout has to suffice.
+		i.period.Store(&isolatedPeriod{startsAt: i.firstLostAt, isFlapping: t.isFlapping()})
 	} else if i.lostCount == policy.ProbedPeerCount {
-		i.period.Store(&isolatedPeriod{startsAt: i.firstLostAt.Add(m.store.GetDelay(policy.PeerSilenceTimeout))})
+		i.period.Store(&isolatedPeriod{startsAt: i.firstLostAt.Add(t.store.GetDelay(policy.PeerSilenceTimeout))})
 	}
 	return i.lostCount == 1
 }
 
 // endIsolationLocked follows each reply. If the network flaps, the instance stays on the store for a
 // while, as each further cut would delay its calls by the time that it takes to notice it.
-func (m *Mesh) endIsolationLocked() {
-	i := &m.isolation
+func (t *peerTable) endIsolationLocked() {
+	i := &t.isolation
 	i.lostCount = 0
 	i.shouldPingCaller.Store(false)
 	switch period, now := i.period.Load(), time.Now(); {
 	case period == nil:
-	case !m.IsIsolated():
+	case !t.IsIsolated():
 		i.period.Store(nil)
 	case period.endsAt.IsZero():
-		m.forgetFailuresLocked(i.firstLostAt)
+		t.forgetFailuresLocked(i.firstLostAt)
 		if period.startsAt.Sub(i.reconnectedAt) < policy.FlapMemory {
 			i.period.Store(&isolatedPeriod{period.startsAt, now.Add(policy.FlapMemory), true})
 		} else {
@@ -91,13 +91,13 @@ func (m *Mesh) endIsolationLocked() {
 
 // forgetFailuresLocked treats the members that have become unreachable since the start of this instance's own
 // outage as reachable. The first member to reply would otherwise be the owner of everything.
-func (m *Mesh) forgetFailuresLocked(since time.Time) {
-	for _, p := range m.peers {
+func (t *peerTable) forgetFailuresLocked(since time.Time) {
+	for _, p := range t.peers {
 		if !p.unreachableAt.Before(since) {
 			if p.unreachableAt = (time.Time{}); time.Since(since) > policy.MaxPingBackoff {
 				p.repliedAt = time.Time{} // The next ping needs time for a handshake.
 			}
-			m.publishHealthLocked(p)
+			t.publishHealthLocked(p)
 		}
 	}
 }

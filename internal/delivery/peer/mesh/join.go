@@ -18,8 +18,17 @@ import (
 // maxMembershipBackoff, with its jitter, lets an instance join within 3 s of the end of a fault.
 const maxMembershipBackoff = 3 * policy.RosterCheckInterval
 
+// membership adds this instance to the roster, and removes the members that are unreachable or cannot write the store.
+type membership struct {
+	*Topology
+	table       *peerTable
+	caller      *Caller
+	roster      *rosterFollower
+	coordinator *coordinator
+}
+
 // runMembership keeps the instance in the roster until Close begins, and then leaves.
-func (m *Mesh) runMembership(ctx context.Context) {
+func (m *membership) runMembership(ctx context.Context) {
 	defer m.leaveRoster(ctx)
 	ctx, cancel := context.WithCancel(ctx)
 	m.Tasks.StartGoroutine(func(context.Context) {
@@ -28,7 +37,7 @@ func (m *Mesh) runMembership(ctx context.Context) {
 	})
 	var suspicions suspicionTable
 	failureDelay := policy.RosterCheckInterval
-	for m.refreshView(ctx); ctx.Err() == nil; {
+	for m.roster.refreshView(ctx); ctx.Err() == nil; {
 		var err error
 		if current := m.view.Load(); m.isListed(current) {
 			err = m.evictMembers(ctx, current, &suspicions)
@@ -36,9 +45,10 @@ func (m *Mesh) runMembership(ctx context.Context) {
 			if current.hasJoined {
 				m.Settings.Logger.Warn(unreachableWarning, "advertised_address", m.self.Address)
 			} else if m.getTable().Version != 0 {
-				m.reportFailure(ctx, m.reloadAssignment(ctx)) // It has changed since the eviction.
+				m.reportFailure(ctx, m.coordinator.reloadAssignment(ctx)) // It has changed since the eviction.
 			}
 			err = m.joinRoster(ctx, current)
+			m.hasFailedToJoin.Store(err != nil)
 		}
 		m.reportFailure(ctx, err)
 		if failureDelay = min(2*failureDelay, maxMembershipBackoff); err == nil {
@@ -48,7 +58,7 @@ func (m *Mesh) runMembership(ctx context.Context) {
 	}
 }
 
-func (m *Mesh) sleepUnlessEvicted(ctx context.Context, duration time.Duration) {
+func (m *membership) sleepUnlessEvicted(ctx context.Context, duration time.Duration) {
 	for current, wakeAt := m.view.Load(), time.Now().Add(duration); background.SleepUnless(ctx, time.Until(wakeAt), current.replaced) == nil; {
 		previous := current
 		if current = m.view.Load(); previous.hasJoined && !current.hasJoined || !time.Now().Before(wakeAt) {
@@ -58,14 +68,14 @@ func (m *Mesh) sleepUnlessEvicted(ctx context.Context, duration time.Duration) {
 }
 
 // isListed reports whether current has this instance, and not as a suspect.
-func (m *Mesh) isListed(current *view) bool {
+func (m *membership) isListed(current *view) bool {
 	index, isFound := current.findMember(m.self.ID)
 	return isFound && current.members[index] == m.self
 }
 
 // joinRoster makes one attempt to add this instance, or to clear a suspicion of it. One object
 // takes few PUTs per second, so the losers of a race post join records, and the winner admits them all.
-func (m *Mesh) joinRoster(ctx context.Context, base *view) (err error) {
+func (m *membership) joinRoster(ctx context.Context, base *view) (err error) {
 	var outdated []joinRecord
 	if base.etag == objectstore.NoETag {
 		// Records that precede the roster are left from a deleted one. Their members may have lost access since.
@@ -73,7 +83,7 @@ func (m *Mesh) joinRoster(ctx context.Context, base *view) (err error) {
 			return err
 		}
 	}
-	isOwn, err := m.changeRoster(ctx, base, func(next *roster) {
+	isOwn, err := m.roster.changeRoster(ctx, base, func(next *roster) {
 		next.putMember(m.self)
 		for _, record := range outdated {
 			next.admittedTags[record.slot] = record.tag
@@ -92,7 +102,7 @@ func (m *Mesh) joinRoster(ctx context.Context, base *view) (err error) {
 				return err
 			}
 		}
-		if current := m.refreshView(ctx); m.isListed(current) || ctx.Err() != nil {
+		if current := m.roster.refreshView(ctx); m.isListed(current) || ctx.Err() != nil {
 			break
 		} else if current.version != version {
 			version, changedAt = current.version, time.Now()
@@ -104,7 +114,7 @@ func (m *Mesh) joinRoster(ctx context.Context, base *view) (err error) {
 func computeTag(etag objectstore.ETag) uint32 { return max(crc32.ChecksumIEEE([]byte(etag)), 1) }
 
 // postJoinRecord tries a few random slots. A slot is free if it is absent or its record was admitted.
-func (m *Mesh) postJoinRecord(ctx context.Context) (isPosted bool, err error) {
+func (m *membership) postJoinRecord(ctx context.Context) (isPosted bool, err error) {
 	const candidateCount = 4
 	var slots [candidateCount]int
 	var etags [candidateCount]objectstore.ETag
@@ -129,7 +139,7 @@ func (m *Mesh) postJoinRecord(ctx context.Context) (isPosted bool, err error) {
 
 // admitJoiners admits join records until none has appeared for the time that posting one takes.
 // It stops when another member has admitted the same records.
-func (m *Mesh) admitJoiners(ctx context.Context) error {
+func (m *membership) admitJoiners(ctx context.Context) error {
 	for admittedAt := time.Now(); time.Since(admittedAt) < m.store.GetDelay(policy.RosterChangeTimeout/2); {
 		records, err := m.loadJoinRecords(ctx)
 		if err != nil {
@@ -158,14 +168,14 @@ type joinRecord struct {
 }
 
 // admitRecords retries until its own PUT, or another member's, has admitted records.
-func (m *Mesh) admitRecords(ctx context.Context, records []joinRecord) (isOwn bool, err error) {
+func (m *membership) admitRecords(ctx context.Context, records []joinRecord) (isOwn bool, err error) {
 	for !isOwn && err == nil {
 		base := m.view.Load()
 		records = slices.DeleteFunc(records, func(record joinRecord) bool { return base.admittedTags[record.slot] != record.previousTag })
 		if len(records) == 0 || base.etag == objectstore.NoETag {
 			break
 		}
-		isOwn, err = m.changeRoster(ctx, base, func(next *roster) {
+		isOwn, err = m.roster.changeRoster(ctx, base, func(next *roster) {
 			for _, record := range records {
 				if next.admittedTags[record.slot] = record.tag; record.member.ID != 0 {
 					next.putMember(record.member)
@@ -177,7 +187,7 @@ func (m *Mesh) admitRecords(ctx context.Context, records []joinRecord) (isOwn bo
 }
 
 // listJoinRecords returns the records that current has not admitted, without their members.
-func (m *Mesh) listJoinRecords(ctx context.Context, current *view) ([]joinRecord, error) {
+func (m *membership) listJoinRecords(ctx context.Context, current *view) ([]joinRecord, error) {
 	objects, err := m.store.ListObjects(ctx, m.names.GetJoinRecordPrefix())
 	if err != nil {
 		return nil, err
@@ -193,7 +203,7 @@ func (m *Mesh) listJoinRecords(ctx context.Context, current *view) ([]joinRecord
 }
 
 // loadJoinRecords returns the records that the roster has not admitted.
-func (m *Mesh) loadJoinRecords(ctx context.Context) ([]joinRecord, error) {
+func (m *membership) loadJoinRecords(ctx context.Context) ([]joinRecord, error) {
 	records, err := m.listJoinRecords(ctx, m.view.Load())
 	if err != nil {
 		return nil, err
@@ -215,15 +225,15 @@ func (m *Mesh) loadJoinRecords(ctx context.Context) ([]joinRecord, error) {
 
 // leaveRoster tells the peers first, which moves ownership at once. It also removes the peers that are leaving, so
 // that any count of them needs few PUTs. If the store does not answer in time, the remaining members evict it.
-func (m *Mesh) leaveRoster(ctx context.Context) {
-	m.announceState()
+func (m *membership) leaveRoster(ctx context.Context) {
+	m.table.announceState()
 	ctx, cancel := context.WithTimeout(ctx, m.store.GetDelay(policy.RosterChangeTimeout))
 	defer cancel()
 	var err error
 	for current := m.view.Load(); current.hasJoined && err == nil; current = m.view.Load() {
-		_, err = m.changeRoster(ctx, current, func(next *roster) {
+		_, err = m.roster.changeRoster(ctx, current, func(next *roster) {
 			next.removeMember(m.self.ID)
-			next.members = slices.DeleteFunc(next.members, m.isLeaving)
+			next.members = slices.DeleteFunc(next.members, m.table.isLeaving)
 		})
 	}
 }

@@ -28,19 +28,19 @@ type cpuMonitor struct {
 // checkCPU judges a lag that has lasted for a whole window. That excludes a single pause, and gives the peers time to measure a common load.
 // A high lag is judged sooner if the process has lost most of its CPU time.
 // Messages call it too, because a throttled process may not run the goroutine of monitorFitness for seconds.
-func (m *Mesh) checkCPU() {
-	c := &m.cpu
+func (f *fitnessMonitor) checkCPU() {
+	c := &f.cpu
 	if !c.mutex.TryLock() {
 		return
 	}
 	defer c.mutex.Unlock()
-	lag, minLag, elapsed := m.getLag(), m.Settings.MaxSchedulingDelay, time.Since(c.windowStart)
+	lag, minLag, elapsed := f.getLag(), f.Settings.MaxSchedulingDelay, time.Since(c.windowStart)
 	wasLagging := c.isLagging
 	c.weightedTime += placement.WeighLag(lag, minLag, min(time.Since(c.checkedAt), policy.FitnessCheckInterval))
 	if c.isLagging, c.checkedAt = lag >= minLag, time.Now(); c.isLagging && wasLagging && max(elapsed, c.weightedTime) < policy.LagWindow {
 		return
 	}
-	cpuTime := m.getCPUTime()
+	cpuTime := f.getCPUTime()
 	use := placement.CPUUse{Lag: lag, CoreCount: float64(cpuTime-c.windowCPUTime) / float64(max(elapsed, 1)), UsualCoreCount: c.usualCoreCount}
 	if !wasLagging {
 		c.usualCoreCount += (use.CoreCount - c.usualCoreCount) * min(elapsed.Seconds()/policy.LagWindow.Seconds(), 1)
@@ -49,32 +49,32 @@ func (m *Mesh) checkCPU() {
 		c.isDeniedCPU = false
 	} else if elapsed < policy.LagWindow && !use.HasLostCPU() {
 		return
-	} else if peerLag, isKnown := m.sampleMedianLag(min(elapsed, policy.LagWindow) / 2); isKnown {
+	} else if peerLag, isKnown := f.table.sampleMedianLag(min(elapsed, policy.LagWindow) / 2); isKnown {
 		c.isDeniedCPU = use.ShouldGiveUp(peerLag, minLag)
 	} else if time.Since(c.pingedAt) > policy.MinProbeInterval {
 		c.pingedAt = time.Now()
-		m.checkRandomPeers(policy.ComparedPeerCount) // A busy instance has enough replies without pings.
+		f.pings.checkRandomPeers(policy.ComparedPeerCount) // A busy instance has enough replies without pings.
 		return
 	} else if time.Since(c.pingedAt) < policy.LagWindow {
 		return
 	}
 	c.windowStart, c.windowCPUTime, c.weightedTime = time.Now(), cpuTime, 0
-	if isLimited := c.backoff.UpdateBackoff(c.isDeniedCPU, policy.MinUnfitTime, time.Now()); m.service.isCPULimited.Swap(isLimited) != isLimited {
-		if m.announceState(); isLimited {
-			m.Telemetry.CountEvent(telemetry.PeerCPULimited)
+	if isLimited := c.backoff.UpdateBackoff(c.isDeniedCPU, policy.MinUnfitTime, time.Now()); f.service.isCPULimited.Swap(isLimited) != isLimited {
+		if f.table.announceState(); isLimited {
+			f.Telemetry.CountEvent(telemetry.PeerCPULimited)
 		}
 	}
 }
 
 // sampleMedianLag returns the median lag of policy.ComparedPeerCount random peers that have replied within
 // maxAge. It accepts fewer only if all others are down.
-func (m *Mesh) sampleMedianLag(maxAge time.Duration) (median time.Duration, isKnown bool) {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
+func (t *peerTable) sampleMedianLag(maxAge time.Duration) (median time.Duration, isKnown bool) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
 	var lags []time.Duration
 	hasOutdated := false
-	for id := range m.iterateRandomPeers() {
-		if p := m.peers[id]; p == nil || time.Since(p.repliedAt) > maxAge {
+	for id := range t.iterateRandomPeers() {
+		if p := t.peers[id]; p == nil || time.Since(p.repliedAt) > maxAge {
 			hasOutdated = true
 		} else if lags = append(lags, p.lag); len(lags) == policy.ComparedPeerCount {
 			return placement.GetMedian(lags), true

@@ -8,11 +8,8 @@ package mesh
 import (
 	"context"
 	"errors"
-	"sync"
-	"sync/atomic"
 	"time"
 
-	"github.com/nuvola-fleet/ledger/internal/base/instance"
 	"github.com/nuvola-fleet/ledger/internal/base/transport"
 	"github.com/nuvola-fleet/ledger/internal/placement"
 	"github.com/nuvola-fleet/ledger/internal/storeio"
@@ -44,58 +41,33 @@ type RemoteError string
 
 func (e RemoteError) Error() string { return "peer returned an error: " + string(e) }
 
-// Mesh is one instance's membership.
+// Mesh connects the parts of one instance's membership.
 type Mesh struct {
-	instance.Services
-
-	store       *storeio.Client
-	names       storeio.Names
-	self        Member
-	handlers    [256]Handler
-	prepareMove MovePreparer
-
-	view        atomic.Pointer[view]
-	refresher   refresher
-	service     service
-	work        work
-	coordinator coordinator
-	// isFetching is set during a fetch of the assignment from a peer. tableChanged has a value after a new roster or assignment.
-	isFetching   atomic.Bool
-	tableChanged chan struct{}
-	// handoverAt is the uptime at which this instance last gained a unit from another member, or 0.
-	handoverAt atomic.Int64
-	// Tests replace getLag and getCPUTime.
-	getLag, getCPUTime func() time.Duration
-	// pingTime and callTimes, which is indexed by Method, are measured over all members.
-	pingTime    durationEstimator
-	callTimes   [256]durationEstimator
-	falseAlarms falseAlarms
-
-	// isRejected means that the store has rejected the last GET of the roster. The instance then calls no owner.
-	isRejected atomic.Bool
-	// mayBeEvicted means that the instance has reached neither a member nor the store for long enough to be evicted.
-	mayBeEvicted atomic.Bool
-	cpu          cpuMonitor
-	isolation    isolation
-
-	// mutex guards these fields, those of the peers, and changes to view.
-	mutex sync.Mutex
-	peers map[MemberID]*peer
-	// checkCount counts the running calls of checkPeer.
-	checkCount int
-	// calledAt is the start of the last call, and recoveredAt the end of the last long outage of a member.
-	calledAt, recoveredAt time.Time
+	*Caller
+	table       *peerTable
+	pings       *pingMonitor
+	server      *server
+	roster      *rosterFollower
+	membership  *membership
+	coordinator *coordinator
+	fitness     *fitnessMonitor
 }
 
 // NewMesh returns a Mesh on the transport Settings.Peers. If that is nil, it never joins.
 func NewMesh(store *storeio.Client, names storeio.Names) *Mesh {
-	m := &Mesh{
-		Services: store.Services, store: store, names: names, peers: map[MemberID]*peer{}, tableChanged: make(chan struct{}, 1),
-		getLag: store.Overload.GetCurrentLag, getCPUTime: store.Settings.GetCPUTime,
-	}
+	topology := &Topology{Services: store.Services, store: store, names: names, getLag: store.Overload.GetCurrentLag}
+	m := &Mesh{new(Caller), new(peerTable), new(pingMonitor), new(server), new(rosterFollower), new(membership), new(coordinator), new(fitnessMonitor)}
+	*m.table = peerTable{Topology: topology, pings: m.pings, caller: m.Caller, peers: map[MemberID]*peer{}, tableChanged: make(chan struct{}, 1)}
+	*m.pings = pingMonitor{Topology: topology, table: m.table, caller: m.Caller}
+	*m.Caller = Caller{Topology: topology, table: m.table, pings: m.pings, server: m.server, roster: m.roster, coordinator: m.coordinator, fitness: m.fitness}
+	*m.server = server{Topology: topology, table: m.table, pings: m.pings, caller: m.Caller, roster: m.roster, membership: m.membership, coordinator: m.coordinator, fitness: m.fitness}
+	*m.roster = rosterFollower{Topology: topology, table: m.table}
+	*m.membership = membership{Topology: topology, table: m.table, caller: m.Caller, roster: m.roster, coordinator: m.coordinator}
+	*m.coordinator = coordinator{Topology: topology, table: m.table, pings: m.pings, caller: m.Caller, fitness: m.fitness}
+	*m.fitness = fitnessMonitor{Topology: topology, table: m.table, pings: m.pings, caller: m.Caller, getCPUTime: store.Settings.GetCPUTime}
 	m.view.Store(&view{replaced: make(chan struct{})})
 	m.view.Load().table.Store(placement.NewTable(nil, &placement.Assignment{}))
-	m.refresher.requested, m.refresher.finished = make(chan struct{}, 1), make(chan struct{})
+	m.roster.refresher.requested, m.roster.refresher.finished = make(chan struct{}, 1), make(chan struct{})
 	if m.Settings.Peers != nil {
 		m.self = Member{ID: placement.MakeMemberID(m.Settings.GetRandom(), !m.Settings.IsPeerClient && !m.Settings.DeclineCombinerRole), Endpoint: m.Settings.Peers.GetEndpoint()}
 		m.service.beginTerm()
@@ -104,52 +76,38 @@ func NewMesh(store *storeio.Client, names storeio.Names) *Mesh {
 }
 
 // HandleMethod registers handler. It must precede Start.
-func (m *Mesh) HandleMethod(method Method, handler Handler) { m.handlers[method] = handler }
+func (m *Mesh) HandleMethod(method Method, handler Handler) { m.server.handlers[method] = handler }
 
 // Start joins in the background. The instance leaves when its storeio.Client begins to close.
 func (m *Mesh) Start() {
 	if m.Settings.Peers == nil {
 		return
 	}
-	m.Tasks.StartGoroutine(func(ctx context.Context) { m.Settings.Peers.ServeRequests(ctx, (*server)(m)) })
-	m.Tasks.StartGoroutine(m.followRoster)
-	m.Tasks.StartGoroutine(m.connectNewMembers)
-	m.Tasks.StartGoroutine(m.checkOwnAddress)
-	m.Tasks.StartGoroutine(m.monitorMembers)
+	m.Tasks.StartGoroutine(func(ctx context.Context) { m.Settings.Peers.ServeRequests(ctx, m.server) })
+	m.Tasks.StartGoroutine(m.roster.followRoster)
+	m.Tasks.StartGoroutine(m.pings.connectNewMembers)
+	m.Tasks.StartGoroutine(m.pings.checkOwnAddress)
+	m.Tasks.StartGoroutine(m.pings.monitorMembers)
+	m.Tasks.StartGoroutine(clockSampler{m, m.store.GetFleetClock()}.sampleClocks)
 	if m.self.ID.IsWorker() {
-		m.Tasks.StartGoroutine(m.monitorFitness)
-		m.Tasks.StartGoroutine(m.sendReports)
+		m.Tasks.StartGoroutine(m.fitness.monitorFitness)
+		m.Tasks.StartGoroutine(m.coordinator.sendReports)
 	}
-	m.Tasks.StartGoroutine(m.verifySuccessors)
+	m.Tasks.StartGoroutine(m.membership.verifySuccessors)
 	m.Tasks.BeginTask()
 	m.Tasks.StartGoroutine(func(ctx context.Context) {
 		defer m.Tasks.EndTask()
-		m.runMembership(ctx)
+		m.membership.runMembership(ctx)
 	})
 }
 
-// GetSelf returns the ID of this instance, or 0 in store-only mode.
-func (m *Mesh) GetSelf() MemberID { return m.self.ID }
+// Resign fails the running calls, and gives up all units until a probe of the store succeeds.
+func (m *Mesh) Resign() { m.fitness.endTerm() }
 
-// GetRosterSize is GetMemberCount that does not require this instance to have joined.
-func (m *Mesh) GetRosterSize() int { return len(m.view.Load().ids) }
+// HandOverUnits has the coordinator move the units of this instance. It precedes Close.
+func (m *Mesh) HandOverUnits(ctx context.Context) { m.coordinator.handOverUnits(ctx) }
 
-// GetMemberCount returns the size of the roster, or 0 while this instance is not in it.
-func (m *Mesh) GetMemberCount() int {
-	if current := m.view.Load(); current.hasJoined {
-		return len(current.ids)
-	}
-	return 0
+// CheckSilentMember pings the member id in the background, unless that has replied within maxSilence.
+func (m *Mesh) CheckSilentMember(id MemberID, maxSilence time.Duration) {
+	m.pings.CheckSilentMember(id, maxSilence)
 }
-
-// GetTimeOutsideRoster returns for how long this instance has been waiting to join, at its start or after an eviction.
-func (m *Mesh) GetTimeOutsideRoster() (elapsed time.Duration, isOutside bool) {
-	if m.mayBeEvicted.Load() {
-		return 0, true
-	}
-	current := m.view.Load()
-	return m.store.GetUptime() - current.changedAt, !current.hasJoined
-}
-
-// isMember reports whether the other members accept the messages of this instance, as far as it knows.
-func (m *Mesh) isMember() bool { return !m.mayBeEvicted.Load() && m.view.Load().hasJoined }

@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"go.opentelemetry.io/otel/trace"
+
+	"github.com/nuvola-fleet/ledger/internal/clock"
 )
 
 // messageKind is the first byte of a message.
@@ -41,7 +43,11 @@ const (
 	flagFollowsAssignment
 	// flagAssignmentVersion means that an assignmentVersion follows the header. It exists only in the encoding.
 	flagAssignmentVersion
+	// flagClock in a request asks for a clock.Reading. In a reply it means that one precedes the payload. Version 0.4 ignores it.
+	flagClock messageFlags = 1 << 7
 )
+
+func (k messageKind) isReply() bool { return k >= kindSuccess && k <= kindRefused }
 
 const (
 	headerSize      = 13
@@ -66,11 +72,13 @@ type message struct {
 	// assignmentVersion is the sender's, or 0.
 	assignmentVersion uint32
 	span              trace.SpanContext
-	payload           []byte
+	// clockReading is that of a reply with flagClock.
+	clockReading *clock.Reading
+	payload      []byte
 }
 
 func encodeMessage(m message) []byte {
-	encoded := append(make([]byte, 0, headerSize+versionSize+spanContextSize+len(m.payload)), byte(m.kind), byte(m.method))
+	encoded := append(make([]byte, 0, headerSize+versionSize+spanContextSize+clock.ReadingSize+len(m.payload)), byte(m.kind), byte(m.method))
 	encoded = binary.BigEndian.AppendUint64(encoded, m.rosterVersion)
 	encoded = binary.BigEndian.AppendUint16(encoded, uint16(min(m.lag/lagUnit, math.MaxUint16)))
 	if encoded = append(encoded, byte(m.flags)); m.assignmentVersion != 0 {
@@ -81,6 +89,10 @@ func encodeMessage(m message) []byte {
 		traceID, spanID := m.span.TraceID(), m.span.SpanID()
 		encoded[headerSize-1] |= byte(flagSpan)
 		encoded = append(append(append(encoded, traceID[:]...), spanID[:]...), byte(m.span.TraceFlags()))
+	}
+	if m.clockReading != nil {
+		encoded[headerSize-1] |= byte(flagClock)
+		encoded = clock.AppendReading(encoded, *m.clockReading)
 	}
 	return append(encoded, m.payload...)
 }
@@ -104,7 +116,7 @@ func decodeMessage(encoded []byte) (message, error) {
 	if m.flags&flagSpan != 0 {
 		spanSize, m.flags = spanContextSize, m.flags&^flagSpan
 	}
-	if m.kind < kindCall || m.kind > kindControl || len(rest) < spanSize || len(rest)-spanSize > MaxPayloadSize {
+	if m.kind < kindCall || m.kind > kindControl || len(rest) < spanSize {
 		return message{}, errMalformedMessage
 	}
 	if spanSize != 0 {
@@ -115,6 +127,14 @@ func decodeMessage(encoded []byte) (message, error) {
 			return message{}, errMalformedMessage
 		}
 	}
-	m.payload = rest[spanSize:]
+	if rest = rest[spanSize:]; m.flags&flagClock != 0 && m.kind.isReply() {
+		if len(rest) < clock.ReadingSize {
+			return message{}, errMalformedMessage
+		}
+		m.clockReading, rest = new(clock.DecodeReading([clock.ReadingSize]byte(rest))), rest[clock.ReadingSize:]
+	}
+	if m.payload = rest; len(rest) > MaxPayloadSize {
+		return message{}, errMalformedMessage
+	}
 	return m, nil
 }

@@ -11,22 +11,22 @@ const unitIDCandidateCount = 16
 
 // FindOwner returns the member that serves unit, which is the hash of a head or the ID of a replica.
 // An instance that is not a member finds none. One that reaches no other keeps its own units, and takes no more.
-func (m *Mesh) FindOwner(unit uint64) (MemberID, bool) { return m.findOwnerExcept(unit, 0) }
+func (t *Topology) FindOwner(unit uint64) (MemberID, bool) { return t.findOwnerExcept(unit, 0) }
 
 // FindAlternate returns the member that serves unit if the result of FindOwner fails.
-func (m *Mesh) FindAlternate(unit uint64) (MemberID, bool) {
-	owner, _ := m.FindOwner(unit)
-	return m.findOwnerExcept(unit, owner)
+func (t *Topology) FindAlternate(unit uint64) (MemberID, bool) {
+	owner, _ := t.FindOwner(unit)
+	return t.findOwnerExcept(unit, owner)
 }
 
-func (m *Mesh) findOwnerExcept(unit uint64, excluded MemberID) (MemberID, bool) {
-	if !m.isMember() || m.isRejected.Load() {
+func (t *Topology) findOwnerExcept(unit uint64, excluded MemberID) (MemberID, bool) {
+	if !t.isMember() || t.isRejected.Load() {
 		return 0, false
 	}
-	current := m.view.Load()
-	if m.IsIsolated() {
-		if excluded != m.self.ID && m.isServing() && current.table.Load().FindOwner(unit, current.assumeHealthy) == m.self.ID {
-			return m.self.ID, true
+	current := t.view.Load()
+	if t.IsIsolated() {
+		if excluded != t.self.ID && t.isServing() && current.table.Load().FindOwner(unit, current.assumeHealthy) == t.self.ID {
+			return t.self.ID, true
 		}
 		return 0, false
 	}
@@ -34,49 +34,46 @@ func (m *Mesh) findOwnerExcept(unit uint64, excluded MemberID) (MemberID, bool) 
 		if id == excluded {
 			return placement.Down
 		}
-		return m.getHealth(id)
+		return t.getHealth(id)
 	})
 	return owner, owner != 0
 }
 
 // getHealth implements placement.HealthFunc.
-func (m *Mesh) getHealth(id MemberID) placement.Health {
-	current := m.view.Load()
+func (t *Topology) getHealth(id MemberID) placement.Health {
+	current := t.view.Load()
 	switch index, isFound := slices.BinarySearch(current.ids, id); {
-	case !isFound || id == m.self.ID && !m.isServing():
+	case !isFound || id == t.self.ID && !t.isServing():
 		return placement.Down
-	case id != m.self.ID:
+	case id != t.self.ID:
 		return current.getHealth(index)
-	case m.isDegraded():
+	case t.isDegraded():
 		return placement.Degraded
 	default:
 		return placement.Healthy
 	}
 }
 
-func (m *Mesh) isDegraded() bool { return m.service.isCPULimited.Load() || m.isFlapping() }
+func (t *Topology) isDegraded() bool { return t.service.isCPULimited.Load() || t.isFlapping() }
 
 // IsHealthy reports whether this instance is neither resigned, closing nor denied CPU time.
-func (m *Mesh) IsHealthy() bool { return m.isServing() && !m.service.isCPULimited.Load() }
+func (t *Topology) IsHealthy() bool { return t.isServing() && !t.service.isCPULimited.Load() }
 
 // HasGivenUpWork reports whether this instance is denied CPU time, and knows a healthy worker. It then refuses the calls for all units.
-func (m *Mesh) HasGivenUpWork() bool {
-	return m.service.isCPULimited.Load() && !m.IsIsolated() && !m.HasLegacyMembers() && m.getHealth(m.findCoordinator()) == placement.Healthy
+func (t *Topology) HasGivenUpWork() bool {
+	return t.service.isCPULimited.Load() && !t.IsIsolated() && t.getHealth(t.findCoordinator()) == placement.Healthy
 }
 
-func (m *Mesh) getTable() *placement.Table { return m.view.Load().table.Load() }
-
-// HasLegacyMembers reports whether some member runs the second release.
-func (m *Mesh) HasLegacyMembers() bool { return m.getTable().HasLegacyMembers() }
+func (t *Topology) getTable() *placement.Table { return t.view.Load().table.Load() }
 
 // GetWorkerCount returns the count of members to which units can be assigned.
-func (m *Mesh) GetWorkerCount() int { return m.getTable().GetWorkerCount() }
+func (t *Topology) GetWorkerCount() int { return t.getTable().GetWorkerCount() }
 
 // GenerateUnitID returns the ID for a new replica.
-func (m *Mesh) GenerateUnitID() uint64 {
+func (t *Topology) GenerateUnitID() uint64 {
 	var candidates [unitIDCandidateCount]uint64
 	for index := range candidates {
-		candidates[index] = m.Settings.GetRandom()
+		candidates[index] = t.Settings.GetRandom()
 	}
-	return m.getTable().SelectUnitID(candidates[:], m.getHealth)
+	return t.getTable().SelectUnitID(candidates[:], t.getHealth)
 }

@@ -91,8 +91,8 @@ func TestUnfitOwnerLosesItsHeadForGood(t *testing.T) {
 				setFault(owner, 1)
 				owner.Tasks.StartGoroutine(func(ctx context.Context) { // The writes of its head wait for the store.
 					for background.SleepFor(ctx, 50*time.Millisecond) == nil {
-						owner.work.pendingWriteCount.Store(1)
-						owner.work.awaitedSince.Store(1)
+						owner.fitness.work.pendingWriteCount.Store(1)
+						owner.fitness.work.awaitedSince.Store(1)
 					}
 				})
 				expected := f.waitForAssignment(others, headCount, 5*time.Second)
@@ -252,10 +252,10 @@ func TestRestartedFleetReplacesAssignment(t *testing.T) {
 		initialCount, initialSize := f.network.GetTraffic()
 		cost := f.measureMonthlyCost(func() { time.Sleep(duration) })
 		messageCount, size := f.network.GetTraffic()
-		members[0].mutex.Lock()
+		members[0].table.mutex.Lock()
 		t.Logf("$%.0f a month for requests; %.1f messages and %.0f bytes per member and second; %d contacted peers", cost,
-			float64(messageCount-initialCount)/duration.Seconds()/float64(*memberCount), float64(size-initialSize)/duration.Seconds()/float64(*memberCount), len(members[0].peers))
-		members[0].mutex.Unlock()
+			float64(messageCount-initialCount)/duration.Seconds()/float64(*memberCount), float64(size-initialSize)/duration.Seconds()/float64(*memberCount), len(members[0].table.peers))
+		members[0].table.mutex.Unlock()
 		for _, member := range members {
 			member.node.KillNode()
 		}

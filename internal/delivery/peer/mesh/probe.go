@@ -26,25 +26,25 @@ type probeResult struct {
 }
 
 // compareProbes asks the peers only if this instance's own probe is slow.
-func (m *Mesh) compareProbes(ctx context.Context) (result probeResult) {
-	ctx, cancel := context.WithTimeout(ctx, m.getReplyTimeout())
+func (f *fitnessMonitor) compareProbes(ctx context.Context) (result probeResult) {
+	ctx, cancel := context.WithTimeout(ctx, f.getReplyTimeout())
 	defer cancel()
-	m.Telemetry.CountEvent(telemetry.PeerProbed)
-	slot, _ := m.view.Load().findMember(m.self.ID)
+	f.Telemetry.CountEvent(telemetry.PeerProbed)
+	slot, _ := f.view.Load().findMember(f.self.ID)
 	startedAt, succeeded := time.Now(), make(chan struct{})
-	m.Tasks.StartGoroutine(func(context.Context) {
-		if m.probeStore(ctx, uint64(slot)) == nil {
+	f.Tasks.StartGoroutine(func(context.Context) {
+		if f.probeStore(ctx, uint64(slot)) == nil {
 			close(succeeded)
 		}
 	})
-	_ = background.SleepUnless(ctx, placement.GetMaxStoreDelay(0, m.getLag())/2, succeeded) // The probes end with ctx.
+	_ = background.SleepUnless(ctx, placement.GetMaxStoreDelay(0, f.getLag())/2, succeeded) // The probes end with ctx.
 	if !background.IsClosed(succeeded) {
 		askedAt := time.Now()
-		result.hasPeerDelay = m.requestProbes(ctx, uint64(slot)) == nil
+		result.hasPeerDelay = f.requestProbes(ctx, uint64(slot)) == nil
 		result.peerDelay = time.Since(askedAt)
-		_ = background.SleepUnless(ctx, placement.GetMaxStoreDelay(result.peerDelay, m.getLag())-time.Since(startedAt), succeeded)
+		_ = background.SleepUnless(ctx, placement.GetMaxStoreDelay(result.peerDelay, f.getLag())-time.Since(startedAt), succeeded)
 		// A pause of this process shows in the lag only afterwards.
-		_ = background.SleepUnless(ctx, policy.MinPingTimeout+placement.GetMaxStoreDelay(0, m.getLag())-placement.GetMaxStoreDelay(0, 0), succeeded)
+		_ = background.SleepUnless(ctx, policy.MinPingTimeout+placement.GetMaxStoreDelay(0, f.getLag())-placement.GetMaxStoreDelay(0, 0), succeeded)
 	}
 	result.isTimely, result.hasPeerDelay = background.IsClosed(succeeded), result.hasPeerDelay && ctx.Err() == nil
 	return result
@@ -52,51 +52,47 @@ func (m *Mesh) compareProbes(ctx context.Context) (result probeResult) {
 
 // requestProbes returns when the probes of most of a few random peers have succeeded. If the store
 // answers no request of this instance, those may share its outage, so it then asks further peers too.
-func (m *Mesh) requestProbes(ctx context.Context, slot uint64) error {
+func (f *fitnessMonitor) requestProbes(ctx context.Context, slot uint64) error {
 	var ids []MemberID
-	for id := range m.iterateRandomPeers() {
-		if !id.IsLegacy() && len(ids) < maxFanOut {
+	for id := range f.iterateRandomPeers() {
+		if len(ids) < maxFanOut {
 			ids = append(ids, id)
 		}
-	}
-	if len(ids) == 0 && m.HasLegacyMembers() && m.store.GetSilence() > 0 {
-		// Legacy members cannot probe. They count as connected, as they resign when the store is silent for them.
-		return background.SleepFor(ctx, 2*m.store.GetSlowRoundTrip())
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	var e codec.Encoder
 	e.PutUint(slot)
-	return m.waitForSuccesses(len(ids), max((min(len(ids), policy.ProbedPeerCount)+1)/2, 1), func(index int) error {
+	return f.waitForSuccesses(len(ids), max((min(len(ids), policy.ProbedPeerCount)+1)/2, 1), func(index int) error {
 		if delay := placement.GetMaxStoreDelay(0, 0) * time.Duration(index/policy.ProbedPeerCount) / 2; delay > 0 &&
-			(background.SleepFor(ctx, delay) != nil || m.store.GetSilence() < placement.GetMaxStoreDelay(0, m.getLag())) {
+			(background.SleepFor(ctx, delay) != nil || f.store.GetSilence() < placement.GetMaxStoreDelay(0, f.getLag())) {
 			return ErrUnavailable
 		}
-		_, err := m.callControl(ctx, ids[index], controlProbeStore, e.Bytes)
+		_, err := f.caller.callControl(ctx, ids[index], controlProbeStore, e.Bytes)
 		return err
 	})
 }
 
-func (m *Mesh) serveProbe(ctx context.Context, d *codec.Decoder) error {
+func (f *fitnessMonitor) serveProbe(ctx context.Context, d *codec.Decoder) error {
 	slot := d.GetUint()
 	if err := d.FinishDecoding(); err != nil {
 		return err
 	}
-	return m.probeStore(ctx, slot)
+	return f.probeStore(ctx, slot)
 }
 
 // probeStore never replaces a proof. A failed condition shows as much as a success.
-func (m *Mesh) probeStore(ctx context.Context, slot uint64) error {
-	return m.waitForSuccesses(probeCopyCount, 1, func(int) error {
-		return m.store.CreateObject(ctx, m.names.GetProofName(slot%proofSlotCount), encodeProof(0, ""))
+func (f *fitnessMonitor) probeStore(ctx context.Context, slot uint64) error {
+	return f.waitForSuccesses(probeCopyCount, 1, func(int) error {
+		return f.store.CreateObject(ctx, f.names.GetProofName(slot%proofSlotCount), encodeProof(0, ""))
 	})
 }
 
 // waitForSuccesses starts callCount calls. It returns nil once requiredCount have succeeded, or else an error after the last.
-func (m *Mesh) waitForSuccesses(callCount, requiredCount int, call func(index int) error) error {
+func (f *fitnessMonitor) waitForSuccesses(callCount, requiredCount int, call func(index int) error) error {
 	results, lastErr := make(chan error, callCount), ErrUnavailable
 	for index := range callCount {
-		m.Tasks.StartGoroutine(func(context.Context) { results <- call(index) })
+		f.Tasks.StartGoroutine(func(context.Context) { results <- call(index) })
 	}
 	for range callCount {
 		if err := <-results; err != nil {

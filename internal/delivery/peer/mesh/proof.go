@@ -24,7 +24,7 @@ const proofSlotCount = 4096
 var errWrongProof = errors.New("the stored proof lacks the nonce")
 
 // verifySuccessors runs until Close.
-func (m *Mesh) verifySuccessors(ctx context.Context) {
+func (m *membership) verifySuccessors(ctx context.Context) {
 	var verifiedID MemberID
 	var verifiedAt time.Time
 	for delay := policy.RosterCheckInterval; background.SleepFor(ctx, m.Settings.AddJitter(delay)) == nil && !m.Tasks.IsDraining(); {
@@ -42,11 +42,11 @@ func (m *Mesh) verifySuccessors(ctx context.Context) {
 	}
 }
 
-// findSuccessor returns the next member that can give a proof and is not a suspect already.
-func (m *Mesh) findSuccessor(current *view) (index int, isFound bool) {
+// findSuccessor returns the next member that is not a suspect already.
+func (m *membership) findSuccessor(current *view) (index int, isFound bool) {
 	selfIndex, hasJoined := current.findMember(m.self.ID)
 	for offset := 1; hasJoined && offset < len(current.ids); offset++ {
-		if index = (selfIndex + offset) % len(current.ids); !current.ids[index].IsLegacy() && current.members[index].SuspectedVersion == 0 {
+		if index = (selfIndex + offset) % len(current.ids); current.members[index].SuspectedVersion == 0 {
 			return index, true
 		}
 	}
@@ -54,9 +54,9 @@ func (m *Mesh) findSuccessor(current *view) (index int, isFound bool) {
 }
 
 // verifyMember returns nil once the member has given a proof, or has been marked as a suspect.
-func (m *Mesh) verifyMember(ctx context.Context, id MemberID, slot uint64) (err error) {
+func (m *membership) verifyMember(ctx context.Context, id MemberID, slot uint64) (err error) {
 	for range policy.ProofAttemptCount {
-		if m.isUnreachable(id) {
+		if m.table.isUnreachable(id) {
 			return ErrUnavailable // evictMembers marks it, with a backoff.
 		}
 		if err = m.requestProof(ctx, id, slot); err == nil {
@@ -65,10 +65,10 @@ func (m *Mesh) verifyMember(ctx context.Context, id MemberID, slot uint64) (err 
 	}
 	current := m.view.Load()
 	index, isFound := current.findMember(id)
-	if !isFound || m.isUnreachable(id) {
+	if !isFound || m.table.isUnreachable(id) {
 		return err
 	}
-	isOwn, changeErr := m.changeRoster(ctx, current, func(next *roster) { next.members[index].SuspectedVersion = next.version })
+	isOwn, changeErr := m.roster.changeRoster(ctx, current, func(next *roster) { next.members[index].SuspectedVersion = next.version })
 	if !isOwn {
 		return errors.Join(err, changeErr)
 	}
@@ -76,14 +76,14 @@ func (m *Mesh) verifyMember(ctx context.Context, id MemberID, slot uint64) (err 
 	return nil
 }
 
-func (m *Mesh) requestProof(ctx context.Context, id MemberID, slot uint64) error {
+func (m *membership) requestProof(ctx context.Context, id MemberID, slot uint64) error {
 	ctx, cancel := context.WithTimeout(ctx, m.getCallTimeout())
 	defer cancel()
 	var e codec.Encoder
 	nonce := rand.Text()
 	e.PutUint(slot)
 	e.PutString(nonce)
-	if _, err := m.callControl(ctx, id, controlProveAccess, e.Bytes); err != nil {
+	if _, err := m.caller.callControl(ctx, id, controlProveAccess, e.Bytes); err != nil {
 		return err
 	}
 	object, err := m.store.GetObject(ctx, m.names.GetProofName(slot%proofSlotCount), objectstore.NoETag)
@@ -93,7 +93,7 @@ func (m *Mesh) requestProof(ctx context.Context, id MemberID, slot uint64) error
 	return err
 }
 
-func (m *Mesh) serveProof(ctx context.Context, d *codec.Decoder) error {
+func (m *membership) serveProof(ctx context.Context, d *codec.Decoder) error {
 	name, nonce := m.names.GetProofName(d.GetUint()%proofSlotCount), d.GetString()
 	if err := d.FinishDecoding(); err != nil {
 		return err

@@ -27,7 +27,9 @@ type Member struct {
 
 // roster is the stored list of members.
 type roster struct {
-	version uint64
+	// formatVersion is that of the envelope, or 0 if the roster is absent. No instance of an earlier format can join.
+	formatVersion int
+	version       uint64
 	// members is sorted by ID.
 	members []Member
 	// admittedTags has, by slot, the tag of the last join record that was admitted.
@@ -91,7 +93,7 @@ func encodeRoster(r *roster) []byte {
 	for _, tag := range r.admittedTags {
 		e.PutUint(uint64(tag))
 	}
-	return codec.SealEnvelope(codec.KindRoster, e.Bytes)
+	return codec.Envelope{Kind: codec.KindRoster, Version: r.formatVersion}.SealPayload(e.Bytes)
 }
 
 func decodeRoster(body []byte) (*roster, error) {
@@ -99,7 +101,7 @@ func decodeRoster(body []byte) (*roster, error) {
 	if err != nil {
 		return nil, err
 	}
-	r := &roster{version: d.GetUint(), members: codec.GetList(d, decodeMember)}
+	r := &roster{formatVersion: d.GetVersion(), version: d.GetUint(), members: codec.GetList(d, decodeMember)}
 	var previousID MemberID
 	for _, member := range r.members {
 		if member.ID <= previousID {

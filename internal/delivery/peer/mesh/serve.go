@@ -4,7 +4,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync"
 	"sync/atomic"
+	"time"
 
 	"go.opentelemetry.io/otel/trace"
 
@@ -20,27 +22,58 @@ type service struct {
 
 // term lasts until the instance resigns.
 type term struct {
-	ctx      context.Context
-	cancel   context.CancelFunc
 	hasEnded atomic.Bool
+
+	mutex sync.Mutex
+	// calls has the cancel function of each running call.
+	calls map[*context.CancelFunc]struct{}
+}
+
+// addCall makes the end of t call cancel, until removeCall.
+func (t *term) addCall(cancel *context.CancelFunc) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if t.calls[cancel] = (struct{}{}); t.hasEnded.Load() {
+		(*cancel)()
+	}
+}
+
+func (t *term) removeCall(cancel *context.CancelFunc) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	delete(t.calls, cancel)
+}
+
+// cancelCalls follows the change of hasEnded.
+func (t *term) cancelCalls() {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for cancel := range t.calls {
+		(*cancel)()
+	}
 }
 
 func (s *service) beginTerm() {
-	ctx, cancel := context.WithCancel(context.Background())
-	s.term.Store(&term{ctx: ctx, cancel: cancel})
-}
-
-func (m *Mesh) isServing() bool {
-	return !m.service.term.Load().hasEnded.Load() && !m.Tasks.IsDraining()
+	s.term.Store(&term{calls: map[*context.CancelFunc]struct{}{}})
 }
 
 // server implements transport.Server.
-type server Mesh
+type server struct {
+	*Topology
+	table       *peerTable
+	pings       *pingMonitor
+	caller      *Caller
+	roster      *rosterFollower
+	membership  *membership
+	coordinator *coordinator
+	fitness     *fitnessMonitor
+
+	handlers [256]Handler
+}
 
 // AuthorizeKey accepts the keys in the roster, which only a writer of the store can add.
 func (s *server) AuthorizeKey(ctx context.Context, key transport.Key) bool {
-	m := (*Mesh)(s)
-	return m.view.Load().hasKey(key) || m.refreshView(ctx).hasKey(key)
+	return s.view.Load().hasKey(key) || s.roster.refreshView(ctx).hasKey(key)
 }
 
 func (s *server) ReserveHandler(priority overload.Priority, size int) bool {
@@ -50,47 +83,51 @@ func (s *server) ReserveHandler(priority overload.Priority, size int) bool {
 func (s *server) ReleaseHandler(size int) { s.Overload.ReleaseHandler(size) }
 
 func (s *server) HandleMessage(ctx context.Context, caller transport.Key, encoded []byte) []byte {
-	m := (*Mesh)(s)
-	if m.Overload.IsTooLate(ctx, m.Overload.GetCurrentLag()) {
+	if s.Overload.IsTooLate(ctx, s.Overload.GetCurrentLag()) {
 		return nil
 	}
-	request, err := m.receiveMessage(encoded)
+	receivedAt := time.Now()
+	request, err := s.caller.receiveMessage(encoded)
 	if err == nil {
-		m.recordRequest(caller, request)
+		s.table.recordRequest(caller, request)
 	}
 	reply := message{kind: kindRefused}
 	switch {
 	case err != nil:
 	case request.kind == kindCall:
-		ctx, releaseReply := m.Overload.TrackReply(ctx)
+		ctx, releaseReply := s.Overload.TrackReply(ctx)
 		defer releaseReply()
-		if reply = m.serveCall(ctx, request); reply.isUnhandled {
+		if reply = s.serveCall(ctx, request); reply.isUnhandled {
 			return nil
 		}
 	case request.kind == kindControl:
-		reply = m.serveControl(ctx, request)
+		reply = s.serveControl(ctx, request)
 	case request.kind == kindPing || request.kind == kindStateChange:
 		reply.kind = kindSuccess
 	}
 	if request.flags&flagFollowsAssignment != 0 {
-		reply.assignmentVersion = m.getTable().Version
+		reply.assignmentVersion = s.getTable().Version
 	}
-	return m.prepareMessage(reply)
+	if request.flags&flagClock != 0 {
+		reply.clockReading = new(s.store.GetFleetClock().ReadClock(receivedAt))
+	}
+	return s.caller.prepareMessage(reply)
 }
 
-func (m *Mesh) serveCall(ctx context.Context, request message) message {
-	current, handler := m.service.term.Load(), m.handlers[request.method]
-	defer m.Tasks.EndTask()
-	if !m.Tasks.BeginTask() || !m.isServing() {
+func (s *server) serveCall(ctx context.Context, request message) message {
+	current, handler := s.service.term.Load(), s.handlers[request.method]
+	defer s.Tasks.EndTask()
+	if !s.Tasks.BeginTask() || !s.isServing() {
 		return message{kind: kindRefused}
 	}
 	if handler == nil {
 		return message{kind: kindFailure, payload: fmt.Appendf(nil, "method %d has no handler", request.method)}
 	}
-	ctx, cancel := context.WithTimeout(ctx, m.getCallTimeout())
+	ctx, cancel := context.WithTimeout(ctx, s.getCallTimeout())
 	defer cancel()
-	defer context.AfterFunc(current.ctx, cancel)()
-	defer m.delayCloseForReply()
+	current.addCall(&cancel)
+	defer current.removeCall(&cancel)
+	defer s.delayCloseForReply()
 	if request.span.IsValid() {
 		ctx = trace.ContextWithRemoteSpanContext(ctx, request.span)
 	}
@@ -109,8 +146,8 @@ func (m *Mesh) serveCall(ctx context.Context, request message) message {
 }
 
 // delayCloseForReply keeps the transport open for the time that it takes to send a reply.
-func (m *Mesh) delayCloseForReply() {
-	if m.Tasks.IsDraining() {
-		m.Tasks.StartTask(m.getPingTimeout(), func(ctx context.Context) { <-ctx.Done() })
+func (s *server) delayCloseForReply() {
+	if s.Tasks.IsDraining() {
+		s.Tasks.StartTask(s.pings.getPingTimeout(), func(ctx context.Context) { <-ctx.Done() })
 	}
 }

@@ -26,12 +26,12 @@ func (e *durationEstimator) getBound(deviationCount int64) time.Duration {
 
 // getPingDelay returns how long request waits without any reply before a ping. Nearly all end sooner:
 // in a large fleet no other reply of that member arrives meanwhile, and a ping costs it almost as much as the call.
-func (m *Mesh) getPingDelay(request message) time.Duration {
-	delay := 3*m.store.GetSlowRoundTrip() + 2*m.pingTime.getBound(4)
+func (c *Caller) getPingDelay(request message) time.Duration {
+	delay := 3*c.store.GetSlowRoundTrip() + 2*c.pings.pingTime.getBound(4)
 	if request.kind == kindCall {
-		delay = min(delay, m.callTimes[request.method].getBound(4))
+		delay = min(delay, c.callTimes[request.method].getBound(4))
 	}
-	return max(delay, policy.MinPingTimeout) + m.falseAlarms.getExtraDelay(m.store.GetUptime())
+	return max(delay, policy.MinPingTimeout) + c.pings.falseAlarms.getExtraDelay(c.store.GetUptime())
 }
 
 // falseAlarms limits the pings that late calls cause and that live members answer. Each adds policy.MinPingTimeout to the ping delay,
@@ -54,22 +54,17 @@ func (a *falseAlarms) getExtraDelay(uptime time.Duration) time.Duration {
 	return time.Duration(max(a.expiresAt.Load()-int64(uptime), 0) / falseAlarmRatio)
 }
 
-// getReplyTimeout bounds a message that may include a handshake or a store request.
-func (m *Mesh) getReplyTimeout() time.Duration {
-	return m.store.GetDelay(policy.Timeout(policy.MaxPingBackoff))
-}
-
 // getPingTimeout returns how long a healthy member may take to answer a ping.
-func (m *Mesh) getPingTimeout() time.Duration {
+func (m *pingMonitor) getPingTimeout() time.Duration {
 	return min(policy.MinPingTimeout+2*m.pingTime.getBound(4), policy.MaxPingTimeout)
 }
 
 // recordRoundTrip adapts the ping timeout to a message that the member id has answered without any wait. A sudden rise
 // counts only if another ping confirms it. A reply that an outage has held back would otherwise hide the next outage.
-func (m *Mesh) recordRoundTrip(id MemberID, roundTrip time.Duration) {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	p := m.peers[id]
+func (m *pingMonitor) recordRoundTrip(id MemberID, roundTrip time.Duration) {
+	m.table.mutex.Lock()
+	defer m.table.mutex.Unlock()
+	p := m.table.peers[id]
 	if p == nil || roundTrip > time.Since(p.measuredAt) { // Concurrent messages share one delay.
 		return
 	}
@@ -85,4 +80,4 @@ func (m *Mesh) recordRoundTrip(id MemberID, roundTrip time.Duration) {
 }
 
 // GetLateDelay returns a time within which nearly all recent calls of method have ended, or 0 before the first.
-func (m *Mesh) GetLateDelay(method Method) time.Duration { return m.callTimes[method].getBound(4) }
+func (c *Caller) GetLateDelay(method Method) time.Duration { return c.callTimes[method].getBound(4) }

@@ -12,17 +12,17 @@ import (
 func (m *Mesh) recordDelayedReplies(flags messageFlags, roundTrip time.Duration, delays ...time.Duration) {
 	for index, delay := range delays {
 		id := MemberID(index + 1)
-		if m.peers[id] == nil {
-			m.peers[id] = &peer{id: id, checkRequested: make(chan struct{}, 1)}
+		if m.table.peers[id] == nil {
+			m.table.peers[id] = &peer{id: id, checkRequested: make(chan struct{}, 1)}
 		}
-		m.recordReply(m.peers[id], message{flags: flags}, time.Now().Add(-delay))
-		m.recordRoundTrip(id, delay)
+		m.table.recordReply(m.table.peers[id], message{flags: flags}, time.Now().Add(-delay))
+		m.pings.recordRoundTrip(id, delay)
 	}
 	time.Sleep(roundTrip)
 	for index := range delays {
-		if p := m.peers[MemberID(index+1)]; p.isPingRequested {
+		if p := m.table.peers[MemberID(index+1)]; p.isPingRequested {
 			p.isPingRequested = false
-			m.recordRoundTrip(p.id, roundTrip)
+			m.pings.recordRoundTrip(p.id, roundTrip)
 		}
 	}
 }
@@ -45,22 +45,22 @@ func TestRepliesDelayedBySeparateCutsDoNotConfirmEachOther(t *testing.T) {
 					m.recordDelayedReplies(0, roundTrip, roundTrip, roundTrip, roundTrip, roundTrip)
 				}
 				for _, delay := range []time.Duration{100 * time.Millisecond, 200 * time.Millisecond, 400 * time.Millisecond} {
-					m.mutex.Lock()
+					m.table.mutex.Lock()
 					for range test.timeoutCount {
-						m.recordTimeoutLocked()
+						m.table.recordTimeoutLocked()
 					}
-					m.mutex.Unlock()
+					m.table.mutex.Unlock()
 					time.Sleep(time.Second)
 					m.recordDelayedReplies(test.flags, roundTrip, append(test.otherDelays, delay)...)
-					if timeout := m.getPingTimeout(); timeout > maxTimeout {
+					if timeout := m.pings.getPingTimeout(); timeout > maxTimeout {
 						t.Fatalf("delay=%v: pingTimeout=%v, expected at most %v", delay, timeout, maxTimeout)
 					}
 				}
 				time.Sleep(time.Second)
 				m.recordDelayedReplies(0, roundTrip, roundTrip)
 				time.Sleep(time.Second)
-				if m.recordDelayedReplies(0, longDelay, longDelay); m.getPingTimeout() < longDelay {
-					t.Fatalf("pingTimeout=%v after a confirmed round trip of %v, expected at least that", m.getPingTimeout(), longDelay)
+				if m.recordDelayedReplies(0, longDelay, longDelay); m.pings.getPingTimeout() < longDelay {
+					t.Fatalf("pingTimeout=%v after a confirmed round trip of %v, expected at least that", m.pings.getPingTimeout(), longDelay)
 				}
 			})
 		})

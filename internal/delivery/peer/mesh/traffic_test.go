@@ -41,10 +41,10 @@ func TestOnlySampleOfLostMembersIsPingedUntilOneRecovers(t *testing.T) {
 	runFleet(t, 0, func(t *testing.T, f *testFleet) {
 		const lostCount = 600
 		m, p, pingedAt := f.createInstance(storeio.DatabaseID{}), &peer{id: 1}, time.Now()
-		m.peers[p.id], m.checkCount = p, lostCount
+		m.table.peers[p.id], m.table.checkCount = p, lostCount
 		countPings := func() (count int) {
 			for range lostCount {
-				if m.shouldPing(p, pingedAt) {
+				if m.pings.shouldPing(p, pingedAt) {
 					count++
 				}
 			}
@@ -52,7 +52,7 @@ func TestOnlySampleOfLostMembersIsPingedUntilOneRecovers(t *testing.T) {
 		}
 		sampledCount := countPings()
 		time.Sleep(time.Minute)
-		m.recordReply(&peer{id: 2, unreachableAt: pingedAt}, message{}, time.Now())
+		m.table.recordReply(&peer{id: 2, unreachableAt: pingedAt}, message{}, time.Now())
 		if count := countPings(); sampledCount > lostCount/8 || count != lostCount {
 			t.Errorf("pingCount=%d before a recovery and %d after it, expected about %d and %d", sampledCount, count, maxFanOut, lostCount)
 		}

@@ -67,14 +67,14 @@ func (v *view) findKey(key transport.Key) (index int, isFound bool) {
 
 // installRoster makes object, the result of a request that was sent after base was installed, the
 // current view. Its version may be lower, or it may be absent, if an operator has deleted the roster.
-func (m *Mesh) installRoster(base *view, object objectstore.Object) (err error) {
+func (t *peerTable) installRoster(base *view, object objectstore.Object) (err error) {
 	if object.ETag == base.etag {
 		return nil
 	}
 	decoded := &roster{}
 	if object.ETag != objectstore.NoETag {
 		if decoded, err = decodeRoster(object.Body); err != nil {
-			return fmt.Errorf("object %s: %w", m.names.GetRosterName(), err)
+			return fmt.Errorf("object %s: %w", t.names.GetRosterName(), err)
 		}
 	}
 	next := &view{
@@ -86,15 +86,15 @@ func (m *Mesh) installRoster(base *view, object objectstore.Object) (err error) 
 			next.setHealth(index, placement.Down) // Until this instance has an opinion of its own.
 		}
 	}
-	_, next.hasJoined = next.findMember(m.self.ID)
+	_, next.hasJoined = next.findMember(t.self.ID)
 
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	previous := m.view.Load()
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	previous := t.view.Load()
 	if previous != base && next.version <= previous.version {
 		return nil
 	}
-	for id, p := range m.peers {
+	for id, p := range t.peers {
 		if index, isFound := slices.BinarySearch(next.ids, id); isFound {
 			if next.hasJoined && !previous.hasJoined { // What it knew about p dates from its own outage, and the connection may be closed.
 				p.unreachableAt, p.repliedAt = time.Time{}, time.Time{}
@@ -104,27 +104,35 @@ func (m *Mesh) installRoster(base *view, object objectstore.Object) (err error) 
 				p.suspectedAt = time.Now()
 			}
 		} else {
-			delete(m.peers, id)
+			delete(t.peers, id)
 		}
 	}
 	if next.changedAt = previous.changedAt; previous.hasJoined != next.hasJoined {
-		next.changedAt = m.store.GetUptime()
-		m.isolation.resetIsolation()
+		next.changedAt = t.store.GetUptime()
+		t.isolation.resetIsolation()
 	}
-	m.storeViewLocked(next, previous.table.Load().Assignment)
+	t.storeViewLocked(next, previous.table.Load().Assignment)
 	close(previous.replaced)
 	return nil
 }
 
+// rosterFollower reads and replaces the stored roster.
+type rosterFollower struct {
+	*Topology
+	table *peerTable
+
+	refresher refresher
+}
+
 // changeRoster makes one attempt to replace base, and installs the roster that follows it.
-func (m *Mesh) changeRoster(ctx context.Context, base *view, change func(*roster)) (isOwn bool, err error) {
-	next := roster{version: base.version + 1, members: slices.Clone(base.members), admittedTags: base.admittedTags}
+func (f *rosterFollower) changeRoster(ctx context.Context, base *view, change func(*roster)) (isOwn bool, err error) {
+	next := roster{formatVersion: base.formatVersion, version: base.version + 1, members: slices.Clone(base.members), admittedTags: base.admittedTags}
 	change(&next)
-	object, isOwn, err := m.store.SwapObject(ctx, storeio.Swap{Name: m.names.GetRosterName(), Body: encodeRoster(&next), ExpectedETag: base.etag})
+	object, isOwn, err := f.store.SwapObject(ctx, storeio.Swap{Name: f.names.GetRosterName(), Body: encodeRoster(&next), ExpectedETag: base.etag})
 	if err != nil {
 		return false, err
 	}
-	return isOwn, m.installRoster(base, object)
+	return isOwn, f.table.installRoster(base, object)
 }
 
 // refresher shares the GETs of the roster.
@@ -140,8 +148,8 @@ type refresher struct {
 }
 
 // refreshView waits for a GET of the roster that begins after the call, or until ctx ends.
-func (m *Mesh) refreshView(ctx context.Context) *view {
-	r := &m.refresher
+func (f *rosterFollower) refreshView(ctx context.Context) *view {
+	r := &f.refresher
 	r.mutex.Lock()
 	finished := r.finished
 	r.hasWaiter = true
@@ -151,70 +159,66 @@ func (m *Mesh) refreshView(ctx context.Context) *view {
 	case <-finished:
 	case <-ctx.Done():
 	}
-	return m.view.Load()
+	return f.view.Load()
 }
 
 // observeVersion schedules a GET if a peer has a later roster.
-func (m *Mesh) observeVersion(version uint64) {
-	if version > m.view.Load().version {
-		m.refresher.reportedVersion.Store(version)
-		background.NotifyChannel(m.refresher.requested)
+func (f *rosterFollower) observeVersion(version uint64) {
+	if version > f.view.Load().version {
+		f.refresher.reportedVersion.Store(version)
+		background.NotifyChannel(f.refresher.requested)
 	}
 }
 
 // followRoster sends every GET of the roster.
-func (m *Mesh) followRoster(ctx context.Context) {
-	r := &m.refresher
+func (f *rosterFollower) followRoster(ctx context.Context) {
+	r := &f.refresher
 	for pollAt := time.Now().Add(policy.RosterPollInterval); background.SleepUnless(ctx, time.Until(pollAt), r.requested) == nil; {
 		r.mutex.Lock()
 		finished, hasWaiter := r.finished, r.hasWaiter
 		r.finished, r.hasWaiter = make(chan struct{}), false
 		r.mutex.Unlock()
-		current, startedAt := m.view.Load(), time.Now()
+		current, startedAt := f.view.Load(), time.Now()
 		if r.reportedVersion.Swap(0) <= current.version && !hasWaiter && startedAt.Before(pollAt) {
 			continue
 		}
-		m.reportFailure(ctx, m.loadRoster(ctx))
+		f.reportFailure(ctx, f.loadRoster(ctx))
 		close(finished)
-		pollAt = startedAt.Add(m.Settings.AddJitter(policy.RosterPollInterval))
+		pollAt = startedAt.Add(f.Settings.AddJitter(policy.RosterPollInterval))
 		_ = background.SleepFor(ctx, policy.MinRosterRefreshInterval-time.Since(startedAt)) // The loop condition checks ctx.
 	}
 }
 
-func (m *Mesh) loadRoster(ctx context.Context) error {
-	defer m.mayBeEvicted.Store(false)
-	base := m.view.Load()
-	object, err := m.fetchRoster(ctx, base.etag)
+func (f *rosterFollower) loadRoster(ctx context.Context) error {
+	defer f.mayBeEvicted.Store(false)
+	base := f.view.Load()
+	object, err := f.fetchRoster(ctx, base.etag)
 	if ctx.Err() == nil {
-		m.isRejected.Store(errors.Is(err, objectstore.ErrRejected))
+		f.isRejected.Store(errors.Is(err, objectstore.ErrRejected))
 	}
 	if errors.Is(err, objectstore.ErrNotModified) {
 		return nil
 	} else if err != nil && !errors.Is(err, objectstore.ErrNotFound) {
 		return err
 	}
-	return m.installRoster(base, object)
+	return f.table.installRoster(base, object)
 }
 
 // fetchRoster restarts a GET that has no answer. After an outage, its retries would wait for the budget that the application's calls have spent.
-func (m *Mesh) fetchRoster(ctx context.Context, cachedETag objectstore.ETag) (objectstore.Object, error) {
+func (f *rosterFollower) fetchRoster(ctx context.Context, cachedETag objectstore.ETag) (objectstore.Object, error) {
 	var wasCutOff atomic.Bool
 	for {
-		timeout := m.getReplyTimeout() + overload.GetLagTime(m.getLag())
+		timeout := f.getReplyTimeout() + overload.GetLagTime(f.getLag())
 		attemptContext, cancel := context.WithTimeout(ctx, timeout)
 		timer := time.AfterFunc(timeout/2, func() {
 			// After the outage, one whole attempt gets the time to read the roster.
-			isCutOff := min(m.getIsolatedTime(), m.store.GetSilence()) > m.store.GetDelay(policy.EvictionDelay)
-			m.mayBeEvicted.Store(wasCutOff.Swap(isCutOff) || isCutOff)
+			isCutOff := min(f.getIsolatedTime(), f.store.GetSilence()) > f.store.GetDelay(policy.EvictionDelay)
+			f.mayBeEvicted.Store(wasCutOff.Swap(isCutOff) || isCutOff)
 		})
-		object, err := m.store.GetObject(attemptContext, m.names.GetRosterName(), cachedETag)
+		object, err := f.store.GetObject(attemptContext, f.names.GetRosterName(), cachedETag)
 		timer.Stop()
 		if cancel(); !errors.Is(err, context.DeadlineExceeded) || ctx.Err() != nil {
 			return object, err
 		}
 	}
-}
-
-func (m *Mesh) reportFailure(ctx context.Context, err error) {
-	m.Telemetry.ReportFailure(ctx, "peer membership", err)
 }

@@ -18,35 +18,35 @@ type work struct {
 }
 
 // RecordRead counts a read that this instance has served as unit, for the head whose unit is head.
-func (m *Mesh) RecordRead(unit, head uint64) { m.work.meter.RecordRead(unit, head) }
+func (m *Mesh) RecordRead(unit, head uint64) { m.fitness.work.meter.RecordRead(unit, head) }
 
 // BeginWrite counts a request that this instance writes as the owner of head. EndWrite must follow.
 func (m *Mesh) BeginWrite(head uint64) {
-	m.work.meter.RecordWrite(head)
-	m.work.pendingWriteCount.Add(1)
-	m.work.awaitedSince.CompareAndSwap(0, int64(m.store.GetUptime()))
+	m.fitness.work.meter.RecordWrite(head)
+	m.fitness.work.pendingWriteCount.Add(1)
+	m.fitness.work.awaitedSince.CompareAndSwap(0, int64(m.store.GetUptime()))
 }
 
 // EndWrite ends a BeginWrite. isCompleted means that the request has an outcome, after duration.
 func (m *Mesh) EndWrite(isCompleted bool, duration time.Duration) {
 	if isCompleted {
-		m.work.meter.RecordWriteTime(duration)
+		m.fitness.work.meter.RecordWriteTime(duration)
 	}
-	if remainingCount := m.work.pendingWriteCount.Add(-1); isCompleted && remainingCount == 0 {
-		m.work.awaitedSince.Store(0)
+	if remainingCount := m.fitness.work.pendingWriteCount.Add(-1); isCompleted && remainingCount == 0 {
+		m.fitness.work.awaitedSince.Store(0)
 	} else if isCompleted {
-		m.work.awaitedSince.Store(int64(m.store.GetUptime()))
+		m.fitness.work.awaitedSince.Store(int64(m.store.GetUptime()))
 	}
 }
 
 // getStoreDelay returns how long this instance waits for the store: for any reply, for a usual GET, or for its next completed write.
-func (m *Mesh) getStoreDelay() time.Duration {
-	delay := m.store.GetSilence()
-	if m.work.hasUnits.Load() {
-		delay = max(delay, m.store.GetRoundTrip())
+func (f *fitnessMonitor) getStoreDelay() time.Duration {
+	delay := f.store.GetSilence()
+	if f.work.hasUnits.Load() {
+		delay = max(delay, f.store.GetRoundTrip())
 	}
-	if since := time.Duration(m.work.awaitedSince.Load()); since != 0 && m.work.pendingWriteCount.Load() > 0 {
-		delay = max(delay, m.store.GetUptime()-since)
+	if since := time.Duration(f.work.awaitedSince.Load()); since != 0 && f.work.pendingWriteCount.Load() > 0 {
+		delay = max(delay, f.store.GetUptime()-since)
 	}
 	return delay
 }

@@ -127,7 +127,7 @@ func (t *Transport) getClient(target transport.Endpoint) *connection {
 	if c := t.clients[target.Key]; c != nil {
 		return c
 	}
-	if c := t.callers[target.Key]; c != nil && c.isDuplex {
+	if c := t.callers[target.Key]; c != nil {
 		return c
 	}
 	return t.startClientLocked(target)

@@ -25,8 +25,8 @@ type connection struct {
 	dialError error
 	reader    frameReader
 	writer    frameWriter
-	// isDuplex means that both ends send requests. Otherwise only the one that has dialed does.
-	isAccepted, isDuplex bool
+	// isAccepted means that the other end has dialed. Both ends send requests.
+	isAccepted bool
 
 	mutex sync.Mutex
 	// calls has the calls that wait for a reply. It is nil once the connection has failed with readError.
@@ -60,14 +60,14 @@ func (c *connection) startReading(stream *tls.Conn) {
 	context.AfterFunc(c.ctx, func() { stream.NetConn().Close() })
 	c.reader = frameReader{connection: stream, receiver: c}
 	c.writer.connection, c.writer.socket, c.writer.budget = stream, stream.NetConn(), &c.transport.sendBudget
-	c.isDuplex, c.calls = stream.ConnectionState().NegotiatedProtocol == duplexProtocol, map[tag]*pendingCall{}
+	c.calls = map[tag]*pendingCall{}
 	close(c.connected)
 	c.transport.tasks.StartGoroutine(c.receiveMessages) // A new goroutine does not have the large stack of the handshake.
 }
 
 // isReply reports whether a received message belongs to a call of this end.
 func (c *connection) isReply(messageTag tag) bool {
-	return c.isAccepted == (c.isDuplex && messageTag&reverseFlag != 0)
+	return c.isAccepted == (messageTag&reverseFlag != 0)
 }
 
 // reserveMessage refuses the reply to a cancelled call, and a request for which the server has no room.
@@ -100,7 +100,7 @@ func (c *connection) receiveMessages(context.Context) {
 			c.releaseMessage(messageTag, len(body))
 			c.receiveReply(messageTag, body)
 		case body == nil:
-			c.sendReply(messageTag, nil, !c.isDuplex) // Two readers that wait for each other's sockets would deadlock.
+			c.sendReply(messageTag, nil, false) // Two readers that wait for each other's sockets would deadlock.
 		default:
 			call := transport.Call{Header: messageTag.getHeader(), Caller: c.peerKey, Request: body, ReceivedAt: time.Now()}
 			c.transport.handlers.StartJob(receivedCall{call, c, messageTag})

@@ -179,15 +179,16 @@ func (w *frameWriter) sendMessage(messageTag tag, body []byte, mayBlock bool) er
 		return transport.ErrOverloaded
 	}
 	w.unsentCount.Add(1)
+	active := []partialMessage{{tag: messageTag, body: body}}
 	w.mutex.Lock()
-	wasWriting := w.isWriting
-	w.queue, w.isWriting = append(w.queue, partialMessage{tag: messageTag, body: body}), true
-	w.mutex.Unlock()
-	if wasWriting {
+	if w.isWriting {
+		w.queue = append(w.queue, active...)
+		w.mutex.Unlock()
 		return nil
 	}
-	active := w.takeQueue(nil)
-	if mayBlock && len(active) == 1 && len(body) <= maxFragmentSize {
+	w.isWriting = true
+	w.mutex.Unlock()
+	if mayBlock && len(body) <= maxFragmentSize {
 		active = w.writeFrames(active)
 	}
 	if len(active) > 0 {
@@ -245,7 +246,7 @@ func writeFrame(buffer *bufio.Writer, message *partialMessage) {
 	}
 }
 
-// configureSocket returns the connection to use for socket.
+// configureSocket returns the connection that a tls.Conn uses for socket.
 func configureSocket(socket net.Conn) net.Conn {
 	tcpSocket, isTCP := socket.(*net.TCPConn)
 	if !isTCP {
@@ -253,5 +254,5 @@ func configureSocket(socket net.Conn) net.Conn {
 	}
 	// The default values cost only latency and packets.
 	_, _ = tcpSocket.SetWriteBuffer(socketBufferSize), tcpSocket.SetKeepAlivePeriod(keepAliveIdleTime)
-	return rawio.WrapConnection(tcpSocket)
+	return rawio.WrapSerializedConnection(tcpSocket)
 }

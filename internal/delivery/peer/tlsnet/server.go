@@ -67,7 +67,7 @@ func (t *Transport) addCaller(c *connection, stream *tls.Conn) {
 // sendReply sends a refusal if reply is empty.
 func (c *connection) sendReply(callTag tag, reply []byte, mayBlock bool) {
 	if len(reply) == 0 {
-		callTag = callTag.getRefusal()
+		callTag |= refusalFlag
 	}
 	c.mutex.Lock()
 	mayBlock = c.countMessageLocked(reply) || mayBlock

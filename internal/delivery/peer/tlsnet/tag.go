@@ -9,14 +9,12 @@ import (
 
 // tag identifies a call on its connection, and the reply repeats it. From the highest bit down, it has refusalFlag,
 // the priority (3 bits), the timeout in milliseconds (20 bits), reverseFlag and a sequence number (39 bits).
-//
-// The first release of this protocol sends only sequence numbers, and repeats any tag.
 type tag uint64
 
 const (
 	// refusalFlag marks the empty reply to a request that has had no effect.
 	refusalFlag tag = 1 << 63
-	// reverseFlag marks a call by the end that has accepted a duplex connection.
+	// reverseFlag marks a call by the end that has accepted the connection.
 	reverseFlag                 tag = 1 << (timeoutShift - 1)
 	priorityShift, timeoutShift     = 60, 40
 	maxTimeout                      = 1<<(priorityShift-timeoutShift) - 1
@@ -30,19 +28,6 @@ func newTag(sequence uint64, header transport.Header) tag {
 	return tag(header.Priority)<<priorityShift | timeout<<timeoutShift | tag(sequence)%reverseFlag
 }
 
-func (t tag) hasHeader() bool { return t>>priorityShift != 0 }
-
 func (t tag) getHeader() transport.Header {
-	if !t.hasHeader() {
-		return transport.Header{Priority: overload.PriorityNewCommit}
-	}
 	return transport.Header{Priority: overload.Priority(t &^ refusalFlag >> priorityShift), Timeout: time.Duration(t>>timeoutShift&maxTimeout) * time.Millisecond}
-}
-
-// getRefusal returns the tag of the reply that refuses the request with t.
-func (t tag) getRefusal() tag {
-	if !t.hasHeader() {
-		return t
-	}
-	return t | refusalFlag
 }

@@ -25,8 +25,8 @@ import (
 )
 
 const (
-	// A protocol is negotiated in the handshake. An incompatible change to messages needs a new one. The second release has only simplexProtocol.
-	simplexProtocol, duplexProtocol = "ledger-peer/1", "ledger-peer/2"
+	// protocolName is negotiated in the handshake. An incompatible change to messages needs a new one.
+	protocolName = "ledger-peer/2"
 	// dialTimeout ends the growing pauses of TCP between its attempts to connect.
 	dialTimeout = 3 * time.Second
 	// handshakeTimeout includes the server's GET of the roster, and the handshakes of a whole fleet that restarts.
@@ -105,7 +105,7 @@ func (t *Transport) GetEndpoint() transport.Endpoint { return t.endpoint }
 // private key of its certificate, and the caller compares the public key with the roster.
 func (t *Transport) buildTLSConfig() *tls.Config {
 	return &tls.Config{
-		MinVersion: tls.VersionTLS13, NextProtos: []string{duplexProtocol, simplexProtocol}, Certificates: []tls.Certificate{t.certificate},
+		MinVersion: tls.VersionTLS13, NextProtos: []string{protocolName}, Certificates: []tls.Certificate{t.certificate},
 		ClientAuth: tls.RequireAnyClientCert, InsecureSkipVerify: true, SessionTicketsDisabled: true, DynamicRecordSizingDisabled: true,
 	}
 }
@@ -118,7 +118,7 @@ func runHandshake(ctx context.Context, connection *tls.Conn) (transport.Key, err
 	state := connection.ConnectionState()
 	key, isEd25519 := state.PeerCertificates[0].PublicKey.(ed25519.PublicKey)
 	if !isEd25519 || state.NegotiatedProtocol == "" {
-		return transport.Key{}, fmt.Errorf("%v does not use protocol %s", connection.RemoteAddr(), duplexProtocol)
+		return transport.Key{}, fmt.Errorf("%v does not use protocol %s", connection.RemoteAddr(), protocolName)
 	}
 	return transport.Key(key), nil
 }

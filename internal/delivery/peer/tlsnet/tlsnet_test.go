@@ -248,24 +248,6 @@ func TestHandlerHasDeadlineAndPriorityOfItsCaller(t *testing.T) {
 	}
 }
 
-// The first release matches a reply by its whole tag, and takes an empty one for an overload.
-func TestCallerOfFirstReleaseGetsItsSequenceNumbers(t *testing.T) {
-	caller, target := startServer(t), startServer(t)
-	legacy := startServer(t)
-	settings := legacy.buildTLSConfig()
-	settings.NextProtos = []string{simplexProtocol}
-	connection := tls.Client(dialSocket(t, target), settings)
-	for sequence, expected := range [][]byte{buildFrame(0, 5, 5), buildFrame(1, 0, 0)} {
-		_, _ = connection.Write(buildFrame(uint64(sequence), 5, 5)) // The read reports an error.
-		reply := make([]byte, len(expected))
-		if _, err := io.ReadFull(connection, reply); err != nil || !bytes.Equal(reply, expected) {
-			t.Errorf("reply=%x err=%v, expected %x", reply, err, expected)
-		}
-		fillServer(t, []*echoServer{caller}, target, overload.PriorityNewCommit)
-	}
-	requireEcho(t, target, legacy, 10) // That needs a connection of its own.
-}
-
 func TestPeersShareOneConnection(t *testing.T) {
 	first, second := startServer(t), startServer(t)
 	requireEcho(t, first, second, 10)
@@ -327,7 +309,6 @@ func TestRequestsToPausedPeerDoNotBlockTheirCaller(t *testing.T) {
 	if c.writer.unsentCount.Load() == 0 {
 		t.Error("unsentCount=0, expected queued requests")
 	}
-	// The first release closes a connection with more unanswered requests.
 	if _, err := c.startCall(transport.Header{}, []byte("request"), &pendingCall{signal: new(handoff.Pool).TakeSignal()}); !errors.Is(err, transport.ErrRefused) {
 		t.Errorf("err=%v after %d unanswered requests, expected ErrRefused", err, maxCallCount)
 	}

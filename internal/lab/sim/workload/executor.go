@@ -7,13 +7,11 @@ import (
 	"fmt"
 	"iter"
 	"slices"
-	"time"
 
 	"github.com/nuvola-fleet/ledger"
 	"github.com/nuvola-fleet/ledger/admin"
 	"github.com/nuvola-fleet/ledger/internal/base/background"
 	"github.com/nuvola-fleet/ledger/internal/lab/checker"
-	"github.com/nuvola-fleet/ledger/internal/policy"
 	"github.com/nuvola-fleet/ledger/objectstore"
 	"github.com/nuvola-fleet/ledger/table"
 )
@@ -38,7 +36,7 @@ type execution struct {
 func ExecuteRequest(ctx context.Context, store objectstore.Store, db *ledger.DB, request *checker.Request) checker.Response {
 	ctx, cancel := context.WithTimeout(ctx, request.Timeout)
 	defer cancel()
-	e, startedAt := &execution{store: store, db: db, request: request}, time.Now()
+	e := &execution{store: store, db: db, request: request}
 	err := e.callAPI(ctx)
 
 	response := e.response
@@ -65,8 +63,6 @@ func ExecuteRequest(ctx context.Context, store objectstore.Store, db *ledger.DB,
 		response.Status = checker.StatusEarlierCallFailed
 	case request.IsFutureRead && errors.Is(err, ledger.ErrInvalidArgument):
 		response.Status = checker.StatusRefused
-	case request.Kind == checker.KindDropIndex && errors.Is(err, ledger.ErrConcurrentWrite) && time.Since(startedAt) > policy.RemovalStartTimeout:
-		response.Status = checker.StatusRefused // After a slow start, the index may be newer than the call by the caller's clock.
 	case errors.Is(err, errClosure):
 		response.Status = checker.StatusClosureError
 	case errors.Is(err, ledger.ErrRetryable), errors.Is(err, errClosurePanic), ctx.Err() != nil && errors.Is(err, ctx.Err()):

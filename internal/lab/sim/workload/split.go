@@ -41,7 +41,7 @@ func (e *execution) splitPartition(ctx context.Context) error {
 		if separator <= view.Keys.Start || !head.IsValidSeparator(separator) {
 			return nil
 		}
-		if err := manager.SplitHead(ctx, view, []string{separator}); !errors.Is(err, failure.ErrReclaimed) {
+		if err := manager.Maintenance.SplitHead(ctx, view, []string{separator}); !errors.Is(err, failure.ErrReclaimed) {
 			return err
 		}
 		return nil // A flush has replaced the trees of view.
@@ -77,13 +77,13 @@ func (e *execution) mergePartition(ctx context.Context) error {
 // mergeHead merges as an owner does for two requests in three, and otherwise as a scan does.
 func (e *execution) mergeHead(ctx context.Context, manager *partition.Manager, upper *partition.View) error {
 	if e.request.ID%3 == 0 {
-		return manager.MergeHead(ctx, upper)
+		return manager.Maintenance.MergeHead(ctx, upper)
 	}
 	lower, err := manager.LoadHeadAt(ctx, directory.Position{Key: upper.Keys.Start, IsBefore: true}, manager.RequireFresh())
 	if err != nil || !lower.IsActive() || lower.Keys.End != upper.Keys.Start {
 		return err
 	}
-	if err := manager.MergeBusyHead(ctx, lower, upper, time.Now().Add(time.Minute)); !errors.Is(err, failure.ErrReclaimed) {
+	if err := manager.Maintenance.MergeBusyHead(ctx, lower, upper, time.Now().Add(time.Minute)); !errors.Is(err, failure.ErrReclaimed) {
 		return err
 	}
 	return nil // A flush has replaced the trees of a view.

@@ -137,7 +137,7 @@ func (e *execution) callTableAPI(ctx context.Context, step *checker.Step, option
 	case checker.KindBuildIndex:
 		return nil, s.indexes[step.Query.Index].BuildIndex(ctx, e.db, table.BuildOptions{RebuildDropped: true})
 	case checker.KindDropIndex:
-		return nil, s.records.DropIndex(ctx, e.db, string(step.Query.Index))
+		return nil, s.records.DropIndex(ctx, e.db, string(step.Query.Index), ledger.WithJobID(fmt.Sprint("request-", e.request.ID)))
 	default:
 		report, err := s.records.VerifyIndexes(ctx, e.db)
 		if report.FaultCount > 0 {
@@ -153,7 +153,7 @@ func (e *execution) isExpectedSchemaError(err error) bool {
 	for _, step := range e.request.Steps {
 		usesOnlineIndex = usesOnlineIndex || step.Query.Index.IsOnline()
 	}
-	isOutdatedCursor := e.request.Continuation != "" && errors.Is(err, ledger.ErrInvalidArgument)
+	isOutdatedCursor := e.request.Continuation != "" && (errors.Is(err, ledger.ErrInvalidArgument) || errors.Is(err, ledger.ErrHistoryUnavailable))
 	return usesOnlineIndex && (errors.Is(err, table.ErrIndexNotReady) || isOutdatedCursor) ||
 		e.request.HasOldSchema && errors.Is(err, table.ErrSchemaMismatch)
 }

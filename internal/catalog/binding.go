@@ -1,0 +1,237 @@
+package catalog
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/nuvola-fleet/ledger"
+	"github.com/nuvola-fleet/ledger/internal/engine"
+	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
+	"github.com/nuvola-fleet/ledger/internal/format/tree"
+	"github.com/nuvola-fleet/ledger/internal/read"
+	"github.com/nuvola-fleet/ledger/table/tabletype"
+	"github.com/nuvola-fleet/ledger/tuple"
+)
+
+// BoundIndex is a declared index and its stored form in one catalog.
+type BoundIndex struct {
+	*IndexDeclaration
+	Layout
+	Stored  *StoredIndex
+	Catalog *Catalog
+}
+
+func GetEntryPrefix(indexID uint64) string {
+	return keyrange.TableNamespace + EntryTag + IDCodec.EncodeKey(indexID)
+}
+
+func (c *Catalog) bindStoredIndex(d *IndexDeclaration, stored *StoredIndex) (*BoundIndex, error) {
+	if definition := d.GetDefinition(); definition != stored.Definition {
+		return nil, fmt.Errorf("%w: %v is declared as %q and stored as %q; drop it, or declare it under a new name", ErrSchemaMismatch, d, definition, stored.Definition)
+	}
+	return &BoundIndex{d, Layout{Prefix: GetEntryPrefix(stored.ID)}, stored, c}, nil
+}
+
+// BindIndex returns ErrIndexNotReady if c has d's table and not d.
+func (c *Catalog) BindIndex(d *IndexDeclaration) (*BoundIndex, error) {
+	table, err := c.GetTable(d.Table)
+	if err != nil {
+		return nil, err
+	}
+	stored := table.FindIndex(d.Name)
+	if stored == nil && table.WasDropped(d) {
+		return nil, fmt.Errorf("%w: %v; remove its declaration, or build it with BuildOptions.RebuildDropped", ErrIndexDropped, d)
+	}
+	if stored == nil {
+		return nil, d.NewNotReadyError("is not in the database; BuildIndex adds it")
+	}
+	return c.bindStoredIndex(d, stored)
+}
+
+// HasChangedState reports whether some earlier state of the database lacks entries, or has outdated ones.
+func (x *BoundIndex) HasChangedState() bool {
+	return max(x.Stored.ReadyTimestamp, x.Stored.VersionedTimestamp) != 0
+}
+
+// IsNewerThan reports whether a head that was read less than age ago may be from such a state.
+func (x *BoundIndex) IsNewerThan(age time.Duration) bool {
+	return x.HasChangedState() && time.Since(x.Catalog.loadedAt) < age
+}
+
+// BoundTable is a declared table and every index that its writes must maintain in one catalog.
+type BoundTable struct {
+	*TableDeclaration
+	Indexes []*BoundIndex
+	// UnbuiltIndexes has the declared unique indexes that cannot check every value yet, whether or not they are stored.
+	UnbuiltIndexes []*BoundIndex
+	// HasManifests means that the table has, or has had, an index.
+	HasManifests bool
+	Catalog      *Catalog
+}
+
+func (c *Catalog) BindTable(d *TableDeclaration) (*BoundTable, error) {
+	table, err := c.GetTable(d)
+	if err != nil {
+		return nil, err
+	}
+	bound, declared := &BoundTable{TableDeclaration: d, Catalog: c}, d.GetIndexes()
+	for _, stored := range table.Indexes {
+		ordinal := slices.IndexFunc(declared, func(index *IndexDeclaration) bool { return index.Name == stored.Name })
+		if ordinal < 0 {
+			return nil, fmt.Errorf("%w: table %q has index %q, which this program does not declare; declare it, or run: ledger table drop-index %[2]s %[3]s --job ID", ErrSchemaMismatch, d.Name, stored.Name)
+		}
+		index, err := c.bindStoredIndex(declared[ordinal], stored)
+		if err != nil {
+			return nil, err
+		}
+		bound.Indexes = append(bound.Indexes, index)
+	}
+	bound.HasManifests = len(table.Indexes)+len(table.Dropped) > 0
+	for _, index := range declared {
+		if index.isUnbuilt(table) {
+			bound.UnbuiltIndexes = append(bound.UnbuiltIndexes, &BoundIndex{IndexDeclaration: index, Stored: cmp.Or(table.FindIndex(index.Name), &StoredIndex{})})
+		}
+	}
+	return bound, nil
+}
+
+// IndexEntry is an entry that a record has or needs.
+type IndexEntry struct {
+	Index *BoundIndex
+	// Value is the encoded index value, and RecordKey the record's tuple key.
+	Key, Value, RecordKey string
+}
+
+// GetStoredValue returns the value under e.key.
+func (e IndexEntry) GetStoredValue() string {
+	if e.Index.IsUnique {
+		return e.RecordKey
+	}
+	return ""
+}
+
+// IsStoredAs reports whether stored, which has e.key, exists and names e's record.
+func (e IndexEntry) IsStoredAs(stored tree.Entry) bool {
+	return !stored.IsTombstone() && stored.Value == e.GetStoredValue()
+}
+
+func (e IndexEntry) CheckSize() error {
+	if err := e.Index.CheckValueSize(e.Value); err != nil {
+		return fmt.Errorf("record %v: %w", DescribeKey(e.RecordKey), err)
+	}
+	return nil
+}
+
+func CheckEntrySizes(entries []IndexEntry) (err error) {
+	for _, entry := range entries {
+		err = cmp.Or(err, entry.CheckSize())
+	}
+	return err
+}
+
+func (e IndexEntry) NewUniquenessError() error {
+	return &tabletype.UniquenessError{Table: e.Index.Table.Name, Index: e.Index.Name, Value: DescribeKey(e.Value)}
+}
+
+func ListEntryKeys(entries []IndexEntry) []string {
+	keys := make([]string, len(entries))
+	for position, entry := range entries {
+		keys[position] = entry.Key
+	}
+	return keys
+}
+
+// ComputeEntries returns the entries that record needs in indexes, which belong to d. A tombstone needs none.
+func (d *TableDeclaration) ComputeEntries(indexes []*BoundIndex, record tree.Entry) (entries []IndexEntry, err error) {
+	if record.IsTombstone() || len(indexes) == 0 {
+		return nil, nil
+	}
+	values, err := d.ComputeValues(record, indexes)
+	if err != nil {
+		return nil, err
+	}
+	recordKey := d.GetTupleKey(record.Key)
+	for position, index := range indexes {
+		entries = index.AppendEntries(entries, recordKey, values[position])
+	}
+	return entries, nil
+}
+
+// AppendEntries appends the entries of the record with the tuple key RecordKey and the encoded values.
+func (x *BoundIndex) AppendEntries(entries []IndexEntry, recordKey string, values []string) []IndexEntry {
+	for _, value := range values {
+		entry := IndexEntry{x, x.Prefix + value, value, recordKey}
+		if !x.IsUnique {
+			entry.Key += recordKey
+		}
+		entries = append(entries, entry)
+	}
+	return entries
+}
+
+// ParseEntry reads an entry of x.
+func (x *BoundIndex) ParseEntry(stored tree.Entry) IndexEntry {
+	value, recordKey, _ := tuple.CutElements(stored.Key[len(x.Prefix):], len(x.ValueTypes))
+	if x.IsUnique {
+		recordKey = stored.Value
+	}
+	return IndexEntry{x, stored.Key, value, recordKey}
+}
+
+// GetRecordKey returns the internal key of the record that an entry of x names.
+func (x *BoundIndex) GetRecordKey(stored tree.Entry) string {
+	return x.Table.MakeKey(x.ParseEntry(stored).RecordKey)
+}
+
+func (x *BoundIndex) ListRecordKeys(entries []tree.Entry) []string {
+	keys := make([]string, len(entries))
+	for position, entry := range entries {
+		keys[position] = x.GetRecordKey(entry)
+	}
+	return keys
+}
+
+// LoadVersions returns the records of entries, which source has read at snapshot or, if that is nil, in a transaction.
+func (x *BoundIndex) LoadVersions(ctx context.Context, e *engine.Engine, source engine.Source, snapshot *read.Snapshot, entries []tree.Entry) (versions []tree.Entry, err error) {
+	if _, isReadOnly := source.(*read.Session); isReadOnly && x.IsVersioned() && (snapshot == nil || snapshot.Timestamp >= x.Stored.VersionedTimestamp) {
+		references := make([]read.VersionReference, len(entries))
+		for position, entry := range entries {
+			references[position] = read.VersionReference{Key: x.GetRecordKey(entry), Timestamp: x.Stored.VersionedTimestamp}
+			if entry.Timestamp > x.Stored.VersionedTimestamp {
+				references[position].Timestamp, references[position].Transaction = entry.Timestamp, entry.Transaction
+			}
+		}
+		versions, err = e.GetReader().GetVersions(ctx, references)
+	} else {
+		versions, err = source.GetEntries(ctx, x.ListRecordKeys(entries)...)
+	}
+	if err != nil {
+		return nil, err
+	}
+	// The reads of a run can be inconsistent. A transaction returns this error only if they validate.
+	for _, version := range versions {
+		if version.IsTombstone() {
+			return nil, fmt.Errorf("%w: %v has an entry for the absent record %v", ledger.ErrCorrupt, x.IndexDeclaration, x.Table.DescribeKey(version.Key))
+		}
+	}
+	return versions, nil
+}
+
+// BindStoredTable returns the table called name, with declarations that are derived from c and have no functions.
+func (c *Catalog) BindStoredTable(name string) (*BoundTable, error) {
+	stored := c.Tables[name]
+	info, err := stored.describeTable(name)
+	if err != nil {
+		return nil, err
+	}
+	table := &BoundTable{TableDeclaration: NewStoredDeclaration(info), Catalog: c}
+	for position, index := range stored.Indexes {
+		table.Indexes = append(table.Indexes, &BoundIndex{table.indexes[position], Layout{Prefix: GetEntryPrefix(index.ID)}, index, c})
+	}
+	return table, nil
+}
+
+func (x *BoundIndex) IsVersioned() bool { return x.Stored.Versioning == VersioningOn }

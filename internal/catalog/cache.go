@@ -1,0 +1,163 @@
+package catalog
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/nuvola-fleet/ledger"
+	"github.com/nuvola-fleet/ledger/internal/engine"
+	"github.com/nuvola-fleet/ledger/internal/format/head"
+	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
+	"github.com/nuvola-fleet/ledger/internal/txn"
+)
+
+// Cache is the newest catalog that one instance has seen.
+type Cache struct {
+	Newest atomic.Pointer[Catalog]
+	// registrationLock keeps the instance's calls from racing to register tables.
+	registrationLock *semaphore.Weighted
+	// BuildLock keeps its writes from racing to build the indexes of empty tables.
+	BuildLock *semaphore.Weighted
+	// VersioningLock lets its first cursors share one change of the schema.
+	VersioningLock *semaphore.Weighted
+	initialization sync.Once
+}
+
+func GetCatalogCache(e *engine.Engine) *Cache {
+	cache := engine.GetExtensionState[Cache](e)
+	cache.initialization.Do(func() {
+		cache.registrationLock, cache.BuildLock, cache.VersioningLock = semaphore.NewWeighted(1), semaphore.NewWeighted(1), semaphore.NewWeighted(1)
+	})
+	return cache
+}
+
+// CacheCatalog returns the newer of c and the cached catalog, and caches that.
+func CacheCatalog(e *engine.Engine, c *Catalog) *Catalog {
+	c.loadedAt, c.LoadedSequence = time.Now(), e.GetResolver().Partitions.GetSequence()
+	for cache := GetCatalogCache(e); ; {
+		cached := cache.Newest.Load()
+		if cached != nil && cached.Version >= c.Version {
+			return cached
+		}
+		if cache.Newest.CompareAndSwap(cached, c) {
+			return c
+		}
+	}
+}
+
+// LoadCatalog returns a catalog that was current during the call.
+func LoadCatalog(ctx context.Context, e *engine.Engine) (*Catalog, error) {
+	reader := e.GetReader()
+	session := NewCurrentSession(e)
+	if GetCatalogCache(e).Newest.Load() == nil {
+		// In a small database, these have the upper levels of whatever the call reads after the catalog.
+		reader.PrefetchNamespace(ctx, keyrange.TableNamespace)
+		reader.PrefetchNamespace(ctx, keyrange.UserNamespace)
+	}
+	c, err := ReadCatalog(ctx, session)
+	if err != nil {
+		return nil, err
+	}
+	return CacheCatalog(e, c), nil
+}
+
+// ReplaceFencedCatalog caches a catalog above version, which a fence has refused.
+func ReplaceFencedCatalog(ctx context.Context, e *engine.Engine, version uint64) error {
+	if GetCatalogCache(e).Newest.Load().Version > version {
+		return nil
+	}
+	c, err := LoadCatalog(ctx, e)
+	if err == nil && c.Version <= version {
+		return fmt.Errorf("%w: a partition requires a table catalog above the stored version %d", ledger.ErrCorrupt, c.Version)
+	}
+	return err
+}
+
+// WriteNextVersion stores c, which transaction has read, as the next version of the catalog.
+func (c *Catalog) WriteNextVersion(transaction *txn.Transaction) error {
+	c.Format, c.Version = Format, c.Version+1
+	transaction.RequireCommitAfter(c.MinNextTimestamp)
+	data, err := json.Marshal(c)
+	transaction.AddWrite(head.Write{Operation: head.OperationPut, Key: Key, Value: string(data)})
+	return err
+}
+
+// UpdateCatalog calls edit in a transaction, and stores the catalog if edit reports a change. It returns the result.
+func UpdateCatalog(ctx context.Context, e *engine.Engine, edit func(*Catalog) (bool, error)) (*Catalog, error) {
+	var c *Catalog
+	commit, err := e.RunTransaction(ctx, nil, func(tx *engine.Tx) (err error) {
+		if c, err = ReadCatalog(ctx, tx.GetTransaction()); err != nil {
+			return err
+		}
+		if isChanged, err := edit(c); err != nil || !isChanged {
+			return err
+		}
+		return c.WriteNextVersion(tx.GetTransaction())
+	})
+	if err != nil {
+		return nil, err
+	}
+	c.Timestamp = max(c.Timestamp, commit.Timestamp)
+	CacheCatalog(e, c)
+	return c, nil
+}
+
+// RegisterTable returns a catalog that has d. Every write needs such a catalog,
+// so a table that the catalog lacks is empty, and its indexes are complete.
+func RegisterTable(ctx context.Context, e *engine.Engine, d *TableDeclaration) (*Catalog, error) {
+	cache := GetCatalogCache(e)
+	if err := cache.registrationLock.Acquire(ctx, 1); err != nil {
+		return nil, err
+	}
+	defer cache.registrationLock.Release(1)
+	if c := cache.Newest.Load(); c != nil && c.Tables[d.Name] != nil {
+		return c, nil
+	}
+	c, err := UpdateCatalog(ctx, e, func(c *Catalog) (bool, error) {
+		if c.Tables[d.Name] != nil {
+			return false, nil
+		}
+		c.AddTable(d)
+		return true, nil
+	})
+	return c, engine.HideUnknownOutcome(err) // The caller has not sent its own writes.
+}
+
+// LoadTableCatalog returns a catalog that has d and was current during the call.
+func LoadTableCatalog(ctx context.Context, e *engine.Engine, d *TableDeclaration) (*Catalog, error) {
+	c, err := LoadCatalog(ctx, e)
+	if err == nil && c.Tables[d.Name] == nil {
+		return RegisterTable(ctx, e, d)
+	}
+	return c, err
+}
+
+// LoadCatalogForRead is LoadTableCatalog, except that it does not register a dropped table.
+func LoadCatalogForRead(ctx context.Context, e *engine.Engine, d *TableDeclaration) (*Catalog, error) {
+	c, err := LoadCatalog(ctx, e)
+	if err == nil && c.Tables[d.Name] == nil && !c.IsTableDropped(d.Name) {
+		return RegisterTable(ctx, e, d)
+	}
+	return c, err
+}
+
+// BindToCatalog calls bind with the cached catalog. Fences reveal a success that
+// is outdated. Nothing reveals an outdated failure, so it repeats that with the current catalog.
+func BindToCatalog[T any](ctx context.Context, e *engine.Engine, d *TableDeclaration, bind func(*Catalog) (*T, error)) (*T, error) {
+	if c := GetCatalogCache(e).Newest.Load(); c != nil && c.Tables[d.Name] != nil {
+		if bound, err := bind(c); err == nil {
+			return bound, nil
+		}
+	}
+	c, err := LoadTableCatalog(ctx, e, d)
+	if err != nil {
+		return nil, err
+	}
+	return bind(c)
+}

@@ -1,0 +1,181 @@
+package catalog
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/nuvola-fleet/ledger"
+	"github.com/nuvola-fleet/ledger/internal/engine"
+	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
+	"github.com/nuvola-fleet/ledger/internal/format/tree"
+	"github.com/nuvola-fleet/ledger/table/tabletype"
+)
+
+const (
+	Key    = keyrange.TableNamespace + CatalogTag
+	Format = 2
+	// maxDroppedTableCount bounds catalog.DroppedTables.
+	maxDroppedTableCount = 256
+)
+
+// Catalog is the stored schema of all tables. A cached catalog is immutable.
+type Catalog struct {
+	Format int `json:"format"`
+	// Version rises with each change. Fences are compared with it.
+	Version     uint64                  `json:"version"`
+	LastIndexID uint64                  `json:"last_index_id"`
+	Tables      map[string]*StoredTable `json:"tables"`
+	// ReclaimedIndexIDs has dropped indexes that have no entries. No object has a key of those in ErasedIndexIDs.
+	ReclaimedIndexIDs []uint64 `json:"reclaimed_index_ids,omitempty"`
+	ErasedIndexIDs    []uint64 `json:"erased_index_ids,omitempty"`
+	// DroppedTables names the last dropped tables, which reads do not register. An earlier release that changes the catalog clears it.
+	DroppedTables []string `json:"dropped_tables,omitempty"`
+
+	// Timestamp is that of the commit of this version. Writes that use the version
+	// commit above it, so that a snapshot, and an export of it, has their schema.
+	Timestamp uint64 `json:"-"`
+	// MinNextTimestamp is what an edit requires the commit of the next version to exceed.
+	MinNextTimestamp uint64 `json:"-"`
+	// This version was first seen at loadedAt, which is LoadedSequence in the instance's order of events.
+	loadedAt       time.Time
+	LoadedSequence uint64 `json:"-"`
+}
+
+type StoredTable struct {
+	KeyType string         `json:"key_type"`
+	Indexes []*StoredIndex `json:"indexes"`
+	// Dropped has the indexes that DropIndex has removed and that have not been built again.
+	Dropped []DroppedIndex `json:"dropped,omitempty"`
+	// DropVersion, if set, is the version of the catalog in which DropTable began.
+	DropVersion uint64 `json:"drop_version,omitempty"`
+}
+
+type DroppedIndex struct {
+	Name       string `json:"name"`
+	Definition string `json:"definition"`
+}
+
+func (t *StoredTable) WasDropped(d *IndexDeclaration) bool {
+	return slices.Contains(t.Dropped, DroppedIndex{d.Name, d.GetDefinition()})
+}
+
+type StoredIndex struct {
+	Name       string `json:"name"`
+	Definition string `json:"definition"`
+	// ID is part of each entry's key and is never reused, so the entries of a dropped index are never read.
+	ID    uint64               `json:"id"`
+	State tabletype.IndexState `json:"state"`
+	// ReadyTimestamp is the lowest timestamp at which the index is complete. It is 0 only if the index was registered with its table.
+	ReadyTimestamp uint64          `json:"ready_timestamp"`
+	Versioning     versioningState `json:"versioning,omitempty"`
+	// VersionedTimestamp is at or above every commit that has changed a record and not its entries.
+	VersionedTimestamp uint64 `json:"versioned_timestamp,omitempty"`
+	// DuplicateHashes is set once a backfill has visited every record and found
+	// duplicates. Every record has the entries of its values with other hashes.
+	DuplicateHashes []uint64 `json:"duplicate_hashes,omitempty"`
+}
+
+// HasStateOf reports whether x, which may be nil, is the same index as other and in the same state.
+func (x *StoredIndex) HasStateOf(other *StoredIndex) bool {
+	return x != nil && x.ID == other.ID && x.State == other.State
+}
+
+// FindIndex returns nil if t, which is nil once it is dropped, has no index called name.
+func (t *StoredTable) FindIndex(name string) *StoredIndex {
+	if t == nil {
+		return nil
+	}
+	if position := slices.IndexFunc(t.Indexes, func(index *StoredIndex) bool { return index.Name == name }); position >= 0 {
+		return t.Indexes[position]
+	}
+	return nil
+}
+
+func (c *Catalog) AddTable(d *TableDeclaration) {
+	table := &StoredTable{KeyType: d.KeyType}
+	for _, index := range d.GetIndexes() {
+		c.AddIndex(table, index, tabletype.IndexReady)
+	}
+	c.Tables[d.Name] = table
+}
+
+func (c *Catalog) DeleteTable(name string) {
+	delete(c.Tables, name)
+	names := append(slices.DeleteFunc(c.DroppedTables, func(dropped string) bool { return dropped == name }), name)
+	c.DroppedTables = names[max(len(names)-maxDroppedTableCount, 0):]
+}
+
+// IsTableDropped reports whether DropTable has removed the table called name, and no write has created it anew.
+func (c *Catalog) IsTableDropped(name string) bool {
+	return c.Tables[name] == nil && slices.Contains(c.DroppedTables, name)
+}
+
+func (c *Catalog) AddIndex(table *StoredTable, d *IndexDeclaration, state tabletype.IndexState) {
+	c.LastIndexID++
+	table.Dropped = slices.DeleteFunc(table.Dropped, func(dropped DroppedIndex) bool { return dropped == DroppedIndex{d.Name, d.GetDefinition()} })
+	table.Indexes = append(table.Indexes, &StoredIndex{Name: d.Name, Definition: d.GetDefinition(), ID: c.LastIndexID, State: state, Versioning: VersioningOff})
+}
+
+func (d *TableDeclaration) NewDroppedError() error {
+	return fmt.Errorf("%w: table %q is being dropped; if DropTable was interrupted, repeat it or resume its job", ErrSchemaMismatch, d.Name)
+}
+
+// GetTable returns the stored form of a table that has been registered.
+func (c *Catalog) GetTable(d *TableDeclaration) (*StoredTable, error) {
+	table := c.Tables[d.Name]
+	if table == nil || table.DropVersion != 0 {
+		return nil, d.NewDroppedError()
+	}
+	if table.KeyType != d.KeyType {
+		return nil, fmt.Errorf("%w: table %q is declared with key %s and stored with key %s", ErrSchemaMismatch, d.Name, d.KeyType, table.KeyType)
+	}
+	return table, nil
+}
+
+func ReadCatalog(ctx context.Context, source engine.Source) (*Catalog, error) {
+	entries, err := source.GetEntries(ctx, Key)
+	if err != nil {
+		return nil, err
+	}
+	return DecodeCatalog(entries[0])
+}
+
+func DecodeCatalog(entry tree.Entry) (*Catalog, error) {
+	c := &Catalog{Format: Format, Tables: map[string]*StoredTable{}, Timestamp: entry.Timestamp}
+	if entry.IsTombstone() {
+		return c, nil
+	}
+	err := json.Unmarshal([]byte(entry.Value), c)
+	if c.Format > Format {
+		return nil, fmt.Errorf("%w: the table catalog has format %d, this release reads %d", ledger.ErrNewerFormat, c.Format, Format)
+	}
+	isValid := err == nil && c.Tables != nil
+	for _, table := range c.Tables {
+		isValid = isValid && table != nil && !slices.Contains(table.Indexes, nil)
+	}
+	if !isValid {
+		return nil, fmt.Errorf("%w: the table catalog is malformed", ledger.ErrCorrupt)
+	}
+	return c, nil
+}
+
+// versioningState says whether the entries of an index name the versions of their records.
+//
+// An update of a record leaves its unchanged entries alone, so a read takes the records from its
+// own transaction. A cursor cannot: its snapshot covers only the partitions of the index. The first
+// cursor therefore makes the index versioned, for good. Every write then rewrites all its entries,
+// and the version of a record is that at the timestamp of its entry or, if that is
+// higher, at StoredIndex.VersionedTimestamp. See journal/table-api-cost.md.
+// A read-only database refuses that change, so a cursor there takes a snapshot of the table's partitions too.
+type versioningState string
+
+const (
+	VersioningOff versioningState = "off"
+	// VersioningStarting means that writes rewrite entries, and that earlier ones may still commit.
+	VersioningStarting versioningState = "starting"
+	// VersioningOn is also the state of every index of catalog format 1.
+	VersioningOn versioningState = ""
+)

@@ -1,0 +1,130 @@
+package catalog
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+
+	"github.com/nuvola-fleet/ledger"
+	"github.com/nuvola-fleet/ledger/internal/engine"
+	"github.com/nuvola-fleet/ledger/internal/format/tree"
+	"github.com/nuvola-fleet/ledger/internal/format/tupletext"
+	"github.com/nuvola-fleet/ledger/table/tabletype"
+)
+
+func (t *StoredTable) DescribeIndexes() (indexes []tabletype.IndexInfo) {
+	for _, stored := range t.Indexes {
+		indexes = append(indexes, tabletype.IndexInfo{Name: stored.Name, Definition: stored.Definition, State: stored.State})
+	}
+	return indexes
+}
+
+// IndexDeclaration is the part of an Index that does not depend on its types.
+type IndexDeclaration struct {
+	Table *TableDeclaration
+	Name  string
+	// Ordinal is its position in the table's declarations.
+	Ordinal    int
+	ValueTypes []string
+
+	IsUnique, IsMultivalued, IsSparse, IsStaged bool
+	Version                                     uint64
+}
+
+const indexOptionsFormat = "unique=%t multivalued=%t sparse=%t version=%d"
+
+// GetDefinition returns the text by which a program recognizes a stored index as the one that it declares.
+func (d *IndexDeclaration) GetDefinition() string {
+	return fmt.Sprintf("(%s) "+indexOptionsFormat, strings.Join(d.ValueTypes, ", "), d.IsUnique, d.IsMultivalued, d.IsSparse, d.Version)
+}
+
+// parseDefinition reverses GetDefinition. The result for a malformed definition does not bind to the stored index.
+func ParseDefinition(i tabletype.IndexInfo) *IndexDeclaration {
+	valueTypes, options := tupletext.CutElementTypes(i.Definition)
+	d := &IndexDeclaration{Name: i.Name, ValueTypes: valueTypes}
+	_, _ = fmt.Sscanf(options, indexOptionsFormat, &d.IsUnique, &d.IsMultivalued, &d.IsSparse, &d.Version)
+	return d
+}
+
+func (d *IndexDeclaration) String() string {
+	return fmt.Sprintf("index %q of table %q", d.Name, d.Table.Name)
+}
+
+func (d *IndexDeclaration) NewNotReadyError(reason string) error {
+	return fmt.Errorf("%w: %v %s", ErrIndexNotReady, d, reason)
+}
+
+func (d *IndexDeclaration) CheckValueSize(encoded string) error {
+	if len(encoded) > ledger.MaxKeySize {
+		return fmt.Errorf("%w: %v: the encoded value has %d bytes, the limit is %d", ledger.ErrTooLarge, d, len(encoded), ledger.MaxKeySize)
+	}
+	return nil
+}
+
+func (d *IndexDeclaration) HasOneValuePerRecord() bool { return !d.IsSparse && !d.IsMultivalued }
+
+// NewStoredDeclaration returns the declaration of a table and its indexes, without functions.
+func NewStoredDeclaration(info tabletype.CollectionInfo) *TableDeclaration {
+	table := NewTableDeclaration(NewStoredLayout(info), info.Name, info.KeyTypes)
+	for _, index := range info.Indexes {
+		d := ParseDefinition(index)
+		d.Table, table.indexes = table, append(table.indexes, d)
+	}
+	return table
+}
+
+func (d *IndexDeclaration) GetSignature() string { return d.Name + " " + d.GetDefinition() }
+
+// TableDeclaration is the part of a Table that does not depend on its types.
+type TableDeclaration struct {
+	Layout
+	Name, KeyType string
+	// ComputeValues returns the encoded values of a record for each of indexes.
+	ComputeValues func(record tree.Entry, indexes []*BoundIndex) ([][]string, error)
+	// HasCopiedValues means that ComputeValues returns the values of an export or an earlier state, and calls no function.
+	HasCopiedValues bool
+	// RestoreFields is restoreUnknownFields with the table's codec. It is nil if the value type has no fields or elements.
+	RestoreFields func(stored, next []byte) ([]byte, error)
+	// BuildIndexIfEmpty builds one of indexes, unless the table has records.
+	BuildIndexIfEmpty func(context.Context, *engine.Engine, *IndexDeclaration) error
+
+	mutex   sync.RWMutex
+	indexes []*IndexDeclaration
+}
+
+func NewTableDeclaration(l Layout, name string, keyTypes []string) *TableDeclaration {
+	return &TableDeclaration{
+		Layout: l, Name: name,
+		KeyType: fmt.Sprintf("(%s) parent=%d", strings.Join(keyTypes, ", "), l.ParentLength),
+	}
+}
+
+func (d *TableDeclaration) GetIndexes() []*IndexDeclaration {
+	d.mutex.RLock()
+	defer d.mutex.RUnlock()
+	return d.indexes
+}
+
+func (d *TableDeclaration) AddIndex(index *IndexDeclaration) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if slices.ContainsFunc(d.indexes, func(other *IndexDeclaration) bool { return other.Name == index.Name }) {
+		panic(fmt.Sprintf("table: table %q has two indexes named %q", d.Name, index.Name))
+	}
+	d.HasIndexes.Store(true)
+	index.Ordinal = len(d.indexes)
+	d.indexes = append(d.indexes, index)
+}
+
+// isUnbuilt reports whether the program relies on d to constrain writes, and table does not have all of its entries.
+func (d *IndexDeclaration) isUnbuilt(table *StoredTable) bool {
+	if !d.IsUnique || d.IsStaged {
+		return false
+	}
+	if stored := table.FindIndex(d.Name); stored != nil {
+		return stored.State == tabletype.IndexDeleteOnly || stored.State == tabletype.IndexBuilding
+	}
+	return !table.WasDropped(d)
+}

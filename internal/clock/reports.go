@@ -1,0 +1,128 @@
+package clock
+
+import (
+	"context"
+	"hash/crc64"
+	"os"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/nuvola-fleet/ledger/internal/format/codec"
+)
+
+const (
+	// clockReportLifetime is how far ahead of its last renewal a report ends.
+	clockReportLifetime = 10 * time.Minute
+	maxClockReportCount = 1024
+)
+
+// Report states that one wall clock disagreed with the store's clock.
+type Report struct {
+	clockID uint64
+	// offset is the wall time minus the store's time.
+	offset time.Duration
+	// start and end are times of the earlier of the two clocks.
+	start, end time.Time
+	// isWallClockCorrect is a verdict for the wall clock. Without it, the reporter took its timestamps from the earlier clock.
+	isWallClockCorrect bool
+}
+
+// matchesSample reports whether r is current and has the offset of sample.
+func (r Report) matchesSample(sample clockSample) bool {
+	now := sample.getEarlierTime()
+	return (r.offset-sample.getWallOffset()).Abs() <= clockTolerance && !now.Before(r.start) && now.Before(r.end)
+}
+
+// outlastsSample reports whether r matches sample, and does so for another half of clockReportLifetime.
+func (r Report) outlastsSample(sample clockSample) bool {
+	return r.matchesSample(sample) && r.end.Sub(sample.getEarlierTime()) > clockReportLifetime/2
+}
+
+// Reports is a list of stored reports.
+type Reports struct {
+	reports []Report
+	// laterTime is the later of the reader's two clocks.
+	laterTime time.Time
+}
+
+// Names has the names of a database's reports.
+type Names interface {
+	GetClockReportsName() string
+	GetClockLagsName() string
+}
+
+// ReportList is one stored object of reports.
+type ReportList interface {
+	ReadItems(ctx context.Context) ([]Report, error)
+	// UpdateItems returns the stored result of edit, which must be idempotent.
+	UpdateItems(ctx context.Context, edit func([]Report) []Report) ([]Report, error)
+}
+
+// AdjustCutoff returns the highest timestamp up to which every commit was made by the real time cutoff. That is
+// below cutoff if an undecided instance may have taken timestamps from a clock that was behind.
+func (r Reports) AdjustCutoff(cutoff time.Time) time.Time {
+	cutoffs := []time.Time{cutoff}
+	for _, report := range r.reports {
+		// If the time of the reporter's later clock has still not come, that clock was the wrong one.
+		isRefuted := r.laterTime.Before(report.start.Add(report.offset.Abs()))
+		if lagging := cutoff.Add(-report.offset.Abs()).Add(-clockTolerance); !report.isWallClockCorrect && !isRefuted && lagging.Before(report.end) {
+			cutoffs = append(cutoffs, getLaterTime(lagging, report.start))
+		}
+	}
+	return slices.MinFunc(cutoffs, time.Time.Compare)
+}
+
+// supportsWallClock reports whether another wall clock has the offset of sample, or an instance has decided for that offset.
+func (r Reports) supportsWallClock(sample clockSample, clockID uint64) bool {
+	return slices.ContainsFunc(r.reports, func(report Report) bool {
+		return report.matchesSample(sample) && (report.isWallClockCorrect || report.clockID != clockID)
+	})
+}
+
+// addReport returns the reports with one for reading, unless one already lasts for half of clockReportLifetime.
+func (r Reports) addReport(reading clockReading, clockID uint64) (reports []Report) {
+	now := reading.getEarlierTime()
+	added := Report{clockID, reading.getWallOffset(), now.Add(-clockTolerance), now.Add(clockReportLifetime), reading.isDecided}
+	for _, report := range r.reports {
+		switch {
+		case !report.matchesSample(reading.clockSample) || report.isWallClockCorrect != added.isWallClockCorrect:
+			reports = append(reports, report)
+		case report.outlastsSample(reading.clockSample):
+			return r.reports
+		default:
+			added.start = report.start
+		}
+	}
+	return append(reports[max(len(reports)+1-maxClockReportCount, 0):], added)
+}
+
+// loadClockVotes reads the reports that can support a wall clock.
+func (c *Clock) loadClockVotes(ctx context.Context, names Names) (Reports, error) {
+	reports, err := c.environment.OpenReports(names.GetClockReportsName()).ReadItems(ctx)
+	return Reports{reports: reports}, err
+}
+
+// PutReport encodes report.
+func PutReport(e *codec.Encoder, report Report) {
+	e.PutUint(report.clockID)
+	e.PutInt(int64(report.offset))
+	e.PutInt(report.start.UnixMicro())
+	e.PutInt(report.end.UnixMicro())
+	e.PutBool(report.isWallClockCorrect)
+}
+
+// GetReport is the inverse of PutReport.
+func GetReport(d *codec.Decoder) Report {
+	return Report{d.GetUint(), time.Duration(d.GetInt()), time.UnixMicro(d.GetInt()), time.UnixMicro(d.GetInt()), d.GetBool()}
+}
+
+// getMachineClockID is equal in the processes that share a wall clock. Containers have their own host names, but one boot ID.
+var getMachineClockID = sync.OnceValue(func() uint64 {
+	identity, err := os.ReadFile("/proc/sys/kernel/random/boot_id")
+	if err != nil {
+		hostName, _ := os.Hostname() // All machines without a name count as one clock.
+		identity = []byte(hostName)
+	}
+	return crc64.Checksum(identity, crc64.MakeTable(crc64.ECMA))
+})

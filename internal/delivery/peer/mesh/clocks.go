@@ -1,0 +1,74 @@
+package mesh
+
+import (
+	"context"
+	"net"
+	"slices"
+	"time"
+
+	"github.com/nuvola-fleet/ledger/internal/base/background"
+	"github.com/nuvola-fleet/ledger/internal/clock"
+	"github.com/nuvola-fleet/ledger/internal/placement"
+	"github.com/nuvola-fleet/ledger/internal/policy"
+)
+
+// clockSampler tells a clock.Fleet which members are its references, and pings those that no call has measured.
+type clockSampler struct {
+	mesh  *Mesh
+	fleet *clock.Fleet
+}
+
+// sampleClocks runs until ctx ends.
+func (s clockSampler) sampleClocks(ctx context.Context) {
+	for ctx.Err() == nil {
+		current := s.mesh.view.Load()
+		select {
+		case <-time.After(s.updateEstimate(current)):
+		case <-s.fleet.GetUpdateRequests():
+		case <-ctx.Done():
+		case <-current.replaced:
+			// The members that join together spread their handshakes with the references.
+			if joinerCount := s.mesh.GetRosterSize() - len(current.ids); joinerCount > 1 && len(current.ids) > 0 {
+				_ = background.SleepFor(ctx, placement.GetFanInTime(int(s.mesh.Settings.GetRandom()%uint64(joinerCount)))/2) // The loop condition checks ctx.
+			}
+		}
+	}
+}
+
+// updateEstimate returns the time until the next update.
+func (s clockSampler) updateEstimate(current *view) time.Duration {
+	m := s.mesh
+	membership := clock.Membership{SelfID: uint64(m.self.ID), MemberCount: len(current.ids)}
+	if current.hasJoined && m.isMember() {
+		membership.ReferenceIDs = selectClockReferences(current)
+	} else if !m.hasFailedToJoin.Load() {
+		return clock.UpdateInterval / 4
+	}
+	dueIDs, isComplete := s.fleet.UpdateEstimate(membership)
+	for _, id := range dueIDs {
+		m.pings.CheckMember(MemberID(id))
+	}
+	if !isComplete {
+		return policy.MinPingTimeout // A reference that fails is replaced.
+	}
+	return clock.UpdateInterval
+}
+
+// selectClockReferences returns the reachable members with the lowest IDs. It prefers
+// different hosts, which have different clocks, and then workers, which run for longer than clients.
+func selectClockReferences(current *view) (ids []uint64) {
+	var hosts []string
+	for _, pass := range []struct{ needsNewHost, needsWorker bool }{{true, true}, {true, false}, {false, true}, {false, false}} {
+		for index := 0; index < len(current.members) && len(ids) < clock.ReferenceCount; index++ {
+			member := &current.members[index]
+			if current.getHealth(index) == placement.Down || pass.needsWorker && member.ID.IsClient() || slices.Contains(ids, uint64(member.ID)) {
+				continue
+			}
+			host, _, _ := net.SplitHostPort(member.Address) // All addresses without a port count as one host.
+			if !pass.needsNewHost || !slices.Contains(hosts, host) {
+				ids, hosts = append(ids, uint64(member.ID)), append(hosts, host)
+			}
+		}
+	}
+	return ids
+}

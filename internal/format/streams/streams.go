@@ -1,0 +1,70 @@
+// Package streams defines from which position the appends of one prefix, a stream, are complete. It performs no I/O.
+//
+// A position is the key of an append. A listing may continue after position P only if:
+//  1. the stream has a stored version at or below P. An erasure destroys all of them, and an export that
+//     lacks a removal lacks them too, so a lost fact refuses a position and never skips an event; and
+//  2. the stream has no gap above P.
+//
+// A gap is the tombstone of an expired append that no value follows, or a marker: the tombstone with which
+// an import records a gap of another database. Trimming and exports keep the last gap of each stream.
+package streams
+
+import (
+	"strings"
+
+	"github.com/nuvola-fleet/ledger/internal/format/head"
+	"github.com/nuvola-fleet/ledger/internal/format/tree"
+)
+
+// The key of a marker is its position, with one of markerDigits as the first digit of the sequence
+// number. It so follows the events of that transaction, and replaces no version of an event.
+const (
+	eventDigits  = "0123456789abcdef"
+	markerDigits = "ghijklmnopqrstuv"
+	sequenceSize = 3
+)
+
+// GetMarkerKey returns the key of the marker of position.
+func GetMarkerKey(position string) string { return replaceDigit(position, eventDigits, markerDigits) }
+
+// GetPosition returns the position of the event or marker with key, or "" if key is neither.
+func GetPosition(key string) string {
+	prefix, _, isAppend := head.ParseAppendKey(key)
+	if !isAppend {
+		return ""
+	}
+	if position := replaceDigit(key, markerDigits, eventDigits); strings.Trim(position[len(prefix)+1:], eventDigits) == "" {
+		return position
+	}
+	return ""
+}
+
+// IsMarkerKey reports whether key is a result of GetMarkerKey.
+func IsMarkerKey(key string) bool {
+	position := GetPosition(key)
+	return position != "" && position != key
+}
+
+func replaceDigit(key, oldDigits, newDigits string) string {
+	offset := len(key) - sequenceSize
+	if index := strings.IndexByte(oldDigits, key[offset]); index >= 0 {
+		return key[:offset] + newDigits[index:index+1] + key[offset+1:]
+	}
+	return key
+}
+
+// GetPrefix returns the prefix of the stream of key, or "" if key is in none.
+func GetPrefix(key string) string {
+	prefix, _, _ := head.ParseAppendKey(key)
+	return prefix
+}
+
+// GetFirstPosition returns the lowest position with timestamp in the stream of prefix. No event has it.
+func GetFirstPosition(prefix string, timestamp uint64) string {
+	return head.GetAppendKey(prefix, timestamp, tree.TransactionID{}, 0)
+}
+
+// IsExpiry reports whether version is a marker or the tombstone of an expired append.
+func IsExpiry(version *tree.Entry) bool {
+	return version.Flags&head.FlagExpired != 0 && GetPosition(version.Key) != ""
+}

@@ -1,0 +1,248 @@
+package indexing
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/nuvola-fleet/ledger"
+	"github.com/nuvola-fleet/ledger/internal/catalog"
+	"github.com/nuvola-fleet/ledger/internal/format/head"
+	"github.com/nuvola-fleet/ledger/internal/format/tree"
+	"github.com/nuvola-fleet/ledger/table/tabletype"
+)
+
+// recordChange is the net effect of a run's writes on one record.
+type recordChange struct {
+	table *catalog.TableDeclaration
+	// wasInserted means that the first write is an insert, so that the run commits only if there is no old record.
+	wasInserted bool
+	// wasReplaced means that a write has discarded the old record with its unknown fields.
+	wasReplaced bool
+	// IsCopy means that a tenant's import or restore writes a record that a database has had, with any count of entries.
+	IsCopy bool
+	// bound and old are set after the closure. old is a tombstone if there is no old record or the commit does not depend on it.
+	bound *catalog.BoundTable
+	old   catalog.StoredRecord
+	// final is a tombstone if the last write is a deletion.
+	final tree.Entry
+	// finalEntries is valid if hasFinalEntries is set.
+	finalEntries    []catalog.IndexEntry
+	hasFinalEntries bool
+}
+
+func (s *RunState) AddRecordWrite(table *catalog.TableDeclaration, write head.Write, isReplacement bool) {
+	s.Transaction.AddWrite(write)
+	change := s.ChangesByKey[write.Key]
+	if change == nil {
+		if s.ChangesByKey == nil {
+			s.ChangesByKey = map[string]*recordChange{}
+		}
+		change = &recordChange{wasInserted: write.Operation == head.OperationInsert}
+		s.changes, s.ChangesByKey[write.Key] = append(s.changes, change), change
+	}
+	change.table, change.final, change.hasFinalEntries = table, tree.Entry{Key: write.Key, Value: write.Value}, false
+	change.wasReplaced = change.wasReplaced || isReplacement
+	if write.Operation == head.OperationDelete || write.Operation == head.OperationExpire {
+		change.final.Flags = tree.FlagTombstone
+	}
+}
+
+// bindTable returns the indexes that the run maintains for d, and declares the
+// fence that refuses the commit if there are others. A table without indexes needs it too.
+func (s *RunState) bindTable(d *catalog.TableDeclaration) (*catalog.BoundTable, error) {
+	if position := slices.IndexFunc(s.tables, func(table *catalog.BoundTable) bool { return table.TableDeclaration == d }); position >= 0 {
+		return s.tables[position], nil
+	}
+	table, err := catalog.BindToCatalog(s.Context, s.Engine, d, func(c *catalog.Catalog) (*catalog.BoundTable, error) { return c.BindTable(d) })
+	if err != nil {
+		return nil, err
+	}
+	GetWriterPresence(s.Engine).recordWrite(d)
+	s.RequireFence(d.Prefix, d.Name, table.Catalog.Version)
+	s.Transaction.RequireCommitAfter(table.Catalog.Timestamp)
+	s.tables = append(s.tables, table)
+	return table, nil
+}
+
+// getFinalEntries returns the entries that the commit gives the record of change.
+func (s *RunState) getFinalEntries(change *recordChange) ([]catalog.IndexEntry, error) {
+	if !change.hasFinalEntries {
+		table, err := s.bindTable(change.table)
+		if err != nil {
+			return nil, err
+		}
+		entries, err := table.ComputeEntries(table.Indexes, change.final)
+		if err != nil {
+			return nil, err
+		}
+		change.finalEntries = slices.DeleteFunc(entries, func(entry catalog.IndexEntry) bool { return entry.Index.Stored.State == tabletype.IndexDeleteOnly })
+		change.hasFinalEntries = true
+	}
+	return change.finalEntries, nil
+}
+
+// finishWrites completes the writes of the closure, from the old and the final state of each record.
+func (s *RunState) finishWrites() error {
+	if err := s.readOldRecords(); err != nil {
+		return err
+	}
+	for _, change := range s.changes {
+		if err := s.keepUnknownFields(change); err != nil {
+			return err
+		}
+		if err := change.checkUnbuiltIndexes(); err != nil {
+			return err
+		}
+	}
+	if err := s.writeEntries(); err != nil {
+		return err
+	}
+	for _, change := range s.changes {
+		var final catalog.Manifest
+		if !change.final.IsTombstone() {
+			final = change.bound.NewManifest(change.finalEntries)
+		}
+		catalog.WriteManifest(s.Transaction, change.old, final)
+	}
+	return nil
+}
+
+// readOldRecords sets bound and old in every change. It reads in parallel.
+func (s *RunState) readOldRecords() (err error) {
+	var keys []string
+	for _, change := range s.changes {
+		if change.bound, err = s.bindTable(change.table); err != nil {
+			return err
+		}
+		change.old.Entry = tree.Entry{Key: change.final.Key, Flags: tree.FlagTombstone}
+		if !change.wasInserted && (change.bound.HasManifests || len(change.bound.UnbuiltIndexes) > 0 || change.keepsUnknownFields()) {
+			keys = append(keys, change.final.Key)
+		}
+	}
+	if len(keys) == 0 {
+		return nil
+	}
+	records, err := catalog.ReadStoredRecords(s.Context, s.Transaction, keys, func(position int) bool { return s.ChangesByKey[keys[position]].bound.HasManifests })
+	for position, record := range records {
+		s.ChangesByKey[keys[position]].old = record
+	}
+	return err
+}
+
+func (c *recordChange) keepsUnknownFields() bool {
+	return !c.wasReplaced && c.table.RestoreFields != nil && IsJSONContainer(c.final.Value)
+}
+
+// keepUnknownFields adds the fields of the old record that the program does not know to the final one.
+func (s *RunState) keepUnknownFields(change *recordChange) error {
+	if !change.keepsUnknownFields() || change.old.IsTombstone() {
+		return nil
+	}
+	merged, err := change.table.RestoreFields([]byte(change.old.Value), []byte(change.final.Value))
+	if err != nil {
+		return fmt.Errorf("%w: record %v of table %q: %w; use the current value type, or ReplaceRecord to discard those fields",
+			catalog.ErrSchemaMismatch, change.table.DescribeKey(change.final.Key), change.table.Name, err)
+	}
+	if string(merged) != change.final.Value {
+		change.final.Value, change.hasFinalEntries = string(merged), false
+		s.Transaction.AddWrite(head.Write{Operation: head.OperationPut, Key: change.final.Key, Value: change.final.Value})
+	}
+	return nil
+}
+
+// writeEntries replaces the entries of every changed record. Only a unique
+// value that none of these records had before is conditional.
+func (s *RunState) writeEntries() error {
+	added, err := s.listAddedEntries()
+	if err != nil {
+		return err
+	}
+	removed, err := s.listOldEntries()
+	if err != nil || len(added)+len(removed) == 0 {
+		return err
+	}
+	if err := s.checkEntryCounts(removed); err != nil {
+		return err
+	}
+	// A backfill or an earlier release can give a record more entries than maxRecordEntryCount. It must remain
+	// writable and removable on its own, so its old entries do not count toward the transaction's keys.
+	writeOldEntry, writeNewEntry := s.Transaction.AddWrite, s.Transaction.AddWrite
+	if len(s.changes) == 1 && s.changes[0].IsCopy {
+		writeNewEntry = s.Transaction.AddAuxiliaryWrite
+	}
+	if len(s.changes) == 1 && len(removed) > maxRecordEntryCount/2 {
+		writeOldEntry = s.Transaction.AddAuxiliaryWrite
+	}
+	oldOwners := make(map[string]string, len(removed))
+	for _, entry := range removed {
+		if _, isKept := s.addedEntries[entry.Key]; !isKept {
+			writeOldEntry(head.Write{Operation: head.OperationDelete, Key: entry.Key})
+		}
+		oldOwners[entry.Key] = entry.RecordKey
+	}
+	for _, entry := range added {
+		oldOwner, wasOwned := oldOwners[entry.Key]
+		if wasOwned && oldOwner == entry.RecordKey && entry.Index.Stored.Versioning == catalog.VersioningOff {
+			continue
+		}
+		operation := head.OperationPut
+		if entry.Index.IsUnique && !wasOwned {
+			if err := s.checkIndexFunction(entry); err != nil {
+				return err
+			}
+			operation = head.OperationInsert
+		}
+		if write := (head.Write{Operation: operation, Key: entry.Key, Value: entry.GetStoredValue()}); wasOwned {
+			writeOldEntry(write)
+		} else {
+			writeNewEntry(write)
+		}
+	}
+	return nil
+}
+
+// maxRecordEntryCount is the most index entries that one transaction can insert with their record.
+const maxRecordEntryCount = ledger.MaxTransactionKeys - 1
+
+// checkEntryCounts refuses a write that raises the entry count of a record to more than maxRecordEntryCount.
+func (s *RunState) checkEntryCounts(oldEntries []catalog.IndexEntry) error {
+	for _, change := range s.changes {
+		if change.IsCopy || len(change.finalEntries) <= maxRecordEntryCount {
+			continue
+		}
+		oldCount := 0
+		for _, entry := range oldEntries {
+			if entry.Index.Table.MakeKey(entry.RecordKey) == change.final.Key {
+				oldCount++
+			}
+		}
+		if len(change.finalEntries) > oldCount {
+			return fmt.Errorf("%w: record %v of table %q would have %d index entries, the limit is %d",
+				ledger.ErrTooLarge, change.table.DescribeKey(change.final.Key), change.table.Name, len(change.finalEntries), maxRecordEntryCount)
+		}
+	}
+	return nil
+}
+
+// listAddedEntries returns the final entries of the changed records, and fills s.addedEntries.
+func (s *RunState) listAddedEntries() (added []catalog.IndexEntry, err error) {
+	for _, change := range s.changes {
+		entries, err := s.getFinalEntries(change)
+		if err != nil {
+			return nil, err
+		}
+		added = append(added, entries...)
+	}
+	if len(added) > 0 {
+		s.addedEntries = make(map[string]catalog.IndexEntry, len(added))
+	}
+	for _, entry := range added {
+		if _, isDuplicate := s.addedEntries[entry.Key]; isDuplicate {
+			return nil, entry.NewUniquenessError()
+		}
+		s.addedEntries[entry.Key] = entry
+	}
+	return added, catalog.CheckEntrySizes(added)
+}
+
+func IsJSONContainer(data string) bool { return data != "" && (data[0] == '{' || data[0] == '[') }

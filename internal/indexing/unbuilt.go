@@ -1,0 +1,44 @@
+package indexing
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/nuvola-fleet/ledger/internal/catalog"
+)
+
+// unbuiltIndexError refuses a write that gives a record a value whose uniqueness index cannot check yet.
+type unbuiltIndexError struct {
+	index *catalog.IndexDeclaration
+	value string
+}
+
+func (e *unbuiltIndexError) Error() string {
+	return fmt.Sprintf("%v: unique %v is not built, so it cannot check the value %v; call BuildIndex, or declare it WithStagedRollout to accept unchecked writes until then",
+		catalog.ErrIndexNotReady, e.index, catalog.DescribeKey(e.value))
+}
+
+func (e *unbuiltIndexError) Unwrap() error { return catalog.ErrIndexNotReady }
+
+// HashValue keeps index values, which may be personal data, out of the catalog. A collision only refuses a write.
+func HashValue(encoded string) uint64 { return xxhash.Sum64String(encoded) }
+
+// checkUnbuiltIndexes fails if change gives its record a new value that a unique index cannot check.
+func (c *recordChange) checkUnbuiltIndexes() error {
+	table := c.bound
+	added, err := table.ComputeEntries(table.UnbuiltIndexes, c.final)
+	if err != nil || len(added) == 0 {
+		return err
+	}
+	kept, _ := table.ComputeEntries(table.UnbuiltIndexes, c.old.Entry) // A record that cannot be decoded has no value to keep.
+	for _, entry := range added {
+		hashes := entry.Index.Stored.DuplicateHashes
+		isChecked := len(hashes) > 0 && !slices.Contains(hashes, HashValue(entry.Value))
+		if !isChecked && !slices.Contains(kept, entry) {
+			return &unbuiltIndexError{entry.Index.IndexDeclaration, entry.Value}
+		}
+	}
+	return nil
+}

@@ -1,0 +1,215 @@
+package jobs
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"slices"
+
+	"github.com/nuvola-fleet/ledger/internal/base/failure"
+	"github.com/nuvola-fleet/ledger/internal/engine"
+	"github.com/nuvola-fleet/ledger/internal/format/head"
+	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
+	"github.com/nuvola-fleet/ledger/internal/format/tree"
+	"github.com/nuvola-fleet/ledger/internal/read"
+	"github.com/nuvola-fleet/ledger/internal/txn"
+)
+
+// The job's ID follows each of these prefixes. Only the record stays when the job finishes.
+const (
+	recordPrefix = keyrange.JobNamespace + "r"
+	// unfinishedPrefix starts all keys whose values may contain keys of the application.
+	unfinishedPrefix        = keyrange.JobNamespace + "a"
+	removalDefinitionPrefix = unfinishedPrefix + "d"
+	importDefinitionPrefix  = unfinishedPrefix + "i"
+	progressPrefix          = unfinishedPrefix + "p"
+)
+
+// GetUnfinishedKeys returns the keys that hold the definitions and the progress of jobs.
+func GetUnfinishedKeys() keyrange.Range { return keyrange.ForPrefix(unfinishedPrefix) }
+
+// State is the state of a job.
+type State string
+
+// A job starts in StateRunning, and never returns to an earlier state. The values are stored.
+const (
+	StateRunning    State = "running"
+	StateCanceling  State = "canceling"
+	StateCompleted  State = "completed"
+	StateCanceled   State = "canceled"
+	StateSuperseded State = "superseded"
+)
+
+// IsFinished reports whether s is final.
+func (s State) IsFinished() bool { return s != StateRunning && s != StateCanceling }
+
+// Record is the part of a job that is never removed. It contains no key of the job's scope.
+type Record struct {
+	ID          string `json:"-"`
+	Kind        Kind   `json:"kind"`
+	ScopeDigest string `json:"scope_digest"`
+	InputDigest string `json:"input_digest"`
+	State       State  `json:"state"`
+	// Cutoff is the commit timestamp of the job's start. It orders overlapping jobs, so it is also their generation.
+	// The first version of the record omits it, because that version has this timestamp.
+	Cutoff       uint64          `json:"cutoff,omitempty"`
+	SupersededBy string          `json:"superseded_by,omitempty"`
+	Result       json.RawMessage `json:"result,omitempty"`
+	// UpdateTimestamp is the commit timestamp of the last change of State.
+	UpdateTimestamp uint64 `json:"-"`
+}
+
+// Definition is what any instance needs in order to continue a job. It is stored until the job finishes.
+type Definition struct {
+	Scope       keyrange.Set
+	Description string
+	Parameters  json.RawMessage
+}
+
+// storedDefinition is the JSON form of a Definition, whose keys are binary.
+type storedDefinition struct {
+	Keys        [][]byte        `json:"keys,omitempty"`
+	Ranges      [][2][]byte     `json:"ranges,omitempty"`
+	Description string          `json:"description,omitempty"`
+	Parameters  json.RawMessage `json:"parameters,omitempty"`
+}
+
+func (d Definition) encodeDefinition() ([]byte, error) {
+	stored := storedDefinition{Description: d.Description, Parameters: d.Parameters}
+	for _, keys := range d.Scope {
+		if keys.IsSingleKey() {
+			stored.Keys = append(stored.Keys, []byte(keys.Start))
+		} else {
+			stored.Ranges = append(stored.Ranges, [2][]byte{[]byte(keys.Start), []byte(keys.End)})
+		}
+	}
+	return json.Marshal(stored)
+}
+
+func decodeDefinition(entry tree.Entry) (Definition, error) {
+	stored, err := decodeEntry[storedDefinition](entry)
+	var ranges []keyrange.Range
+	for _, key := range stored.Keys {
+		ranges = append(ranges, keyrange.ForKey(string(key)))
+	}
+	for _, bounds := range stored.Ranges {
+		ranges = append(ranges, keyrange.Range{Start: string(bounds[0]), End: string(bounds[1])})
+	}
+	return Definition{keyrange.NewSet(ranges...), stored.Description, stored.Parameters}, err
+}
+
+func decodeEntry[T storedDefinition | Record](entry tree.Entry) (decoded T, _ error) {
+	if err := json.Unmarshal([]byte(entry.Value), &decoded); err != nil {
+		return decoded, fmt.Errorf("%w: the value of job key %q: %w", failure.ErrCorrupt, entry.Key, err)
+	}
+	return decoded, nil
+}
+
+func decodeRecord(entry tree.Entry) (Record, error) {
+	record, err := decodeEntry[Record](entry)
+	record.ID, record.UpdateTimestamp = entry.Key[len(recordPrefix):], entry.Timestamp
+	if record.Cutoff == 0 {
+		record.Cutoff = entry.Timestamp
+	}
+	return record, err
+}
+
+func (r Record) getDefinitionKey() string {
+	if r.Kind.IsRemoval() {
+		return removalDefinitionPrefix + r.ID
+	}
+	return importDefinitionPrefix + r.ID
+}
+
+// readRecord returns failure.ErrNotFound if no job has id.
+func readRecord(run *engine.Run, id string) (Record, error) {
+	entries, err := run.Source.GetEntries(run.Context, recordPrefix+id)
+	if err != nil {
+		return Record{}, err
+	}
+	if entries[0].IsTombstone() {
+		return Record{}, fmt.Errorf("%w: no job has the ID %q", failure.ErrNotFound, id)
+	}
+	return decodeRecord(entries[0])
+}
+
+// writeRecord also deletes the definition and the progress of a finished job.
+func writeRecord(transaction *txn.Transaction, record Record) error {
+	encoded, err := json.Marshal(record)
+	transaction.AddWrite(head.Write{Operation: head.OperationPut, Key: recordPrefix + record.ID, Value: string(encoded)})
+	if record.State.IsFinished() {
+		transaction.AddWrite(head.Write{Operation: head.OperationDelete, Key: record.getDefinitionKey()})
+		transaction.AddWrite(head.Write{Operation: head.OperationDelete, Key: progressPrefix + record.ID})
+	}
+	return err
+}
+
+// readJob returns failure.ErrNotFound if no job has id.
+func readJob(run *engine.Run, id string) (*Job, error) {
+	record, err := readRecord(run, id)
+	if err != nil {
+		return nil, err
+	}
+	job := &Job{Record: record, Engine: run.Engine}
+	if record.State.IsFinished() {
+		return job, nil
+	}
+	entries, err := run.Source.GetEntries(run.Context, record.getDefinitionKey())
+	if err == nil {
+		job.Definition, err = decodeDefinition(entries[0])
+	}
+	return job, err
+}
+
+// readOverlappingIDs returns the jobs with a definition under prefix whose scopes overlap scope.
+func readOverlappingIDs(run *engine.Run, prefix string, scope keyrange.Set) (ids []string, _ error) {
+	entries, err := run.Source.GetRange(run.Context, read.Scan{Keys: keyrange.ForPrefix(prefix)})
+	for _, entry := range entries {
+		definition, err := decodeDefinition(entry)
+		if err != nil {
+			return nil, err
+		}
+		if slices.ContainsFunc(definition.Scope, scope.OverlapsRange) {
+			ids = append(ids, entry.Key[len(prefix):])
+		}
+	}
+	return ids, err
+}
+
+// LoadJob returns the current state of the job with id, or failure.ErrNotFound. A finished job has no Definition.
+func LoadJob(ctx context.Context, e *engine.Engine, id string) (*Job, error) {
+	if err := CheckID(id); err != nil {
+		return nil, err
+	}
+	return runReadStep(ctx, e, func(run *engine.Run) (*Job, error) { return readJob(run, id) })
+}
+
+// ListJobs passes the unfinished jobs to visit or, with includesFinished, all jobs, until visit returns false.
+func ListJobs(ctx context.Context, e *engine.Engine, includesFinished bool, visit func(*Job) bool) error {
+	prefixes := []string{removalDefinitionPrefix, importDefinitionPrefix}
+	if includesFinished {
+		prefixes = []string{recordPrefix}
+	}
+	for _, prefix := range prefixes {
+		var loadErr error
+		hasMore := true
+		err := e.GetReader().ScanEntries(ctx, read.Scan{Keys: keyrange.ForPrefix(prefix)}, read.Options{}, func(entry tree.Entry) bool {
+			job := &Job{Record: Record{State: StateRunning}, Engine: e}
+			if includesFinished {
+				job.Record, loadErr = decodeRecord(entry)
+			}
+			if loadErr == nil && !job.State.IsFinished() {
+				job, loadErr = LoadJob(ctx, e, entry.Key[len(prefix):])
+			}
+			hasMore = loadErr == nil && (job.State.IsFinished() && !includesFinished || visit(job))
+			return hasMore
+		})
+		if err != nil {
+			return err
+		}
+		if !hasMore {
+			return loadErr
+		}
+	}
+	return nil
+}

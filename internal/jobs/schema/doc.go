@@ -1,0 +1,2 @@
+// Package schema builds, verifies and drops indexes, and drops tables.
+package schema

@@ -1,0 +1,56 @@
+package schema
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/nuvola-fleet/ledger/internal/base/background"
+	"github.com/nuvola-fleet/ledger/internal/catalog"
+	"github.com/nuvola-fleet/ledger/internal/engine"
+	"github.com/nuvola-fleet/ledger/internal/indexing"
+	"github.com/nuvola-fleet/ledger/internal/registry"
+	"github.com/nuvola-fleet/ledger/table/tabletype"
+)
+
+// rolloutPollInterval is the time between two checks of a build that waits for older writers.
+const rolloutPollInterval = 2 * time.Second
+
+// waitForRollout returns when adding d to the catalog would fail no running writer, or when the catalog has d.
+func waitForRollout(ctx context.Context, e *engine.Engine, d *catalog.IndexDeclaration, options tabletype.BuildOptions) error {
+	for isWaiting := false; !options.RefuseOlderWriters; isWaiting = true {
+		var isBlocked bool
+		err := catalog.RunStep(ctx, e, func(ctx context.Context) (err error) {
+			isBlocked, err = checkBuildBlocked(ctx, e, d, options)
+			return err
+		})
+		if err == nil && isBlocked {
+			if !isWaiting {
+				e.GetResolver().Settings.Logger.WarnContext(ctx, "the index build waits until all writers of the table declare the index", "table", d.Table.Name, "index", d.Name)
+			}
+			err = background.SleepFor(ctx, rolloutPollInterval)
+		}
+		if ctx.Err() != nil && (isBlocked || isWaiting) {
+			return fmt.Errorf("%w: %w", d.NewNotReadyError("is not built, because running instances write its table and do not declare it"), ctx.Err())
+		}
+		if err != nil || !isBlocked {
+			return err
+		}
+	}
+	return nil
+}
+
+func checkBuildBlocked(ctx context.Context, e *engine.Engine, d *catalog.IndexDeclaration, options tabletype.BuildOptions) (bool, error) {
+	c, err := catalog.LoadCatalog(ctx, e)
+	if err != nil {
+		return false, err
+	}
+	if table := c.Tables[d.Table.Name]; table == nil || table.FindIndex(d.Name) != nil || table.WasDropped(d) && !options.RebuildDropped {
+		return false, nil
+	}
+	writers, err := indexing.GetWriters(e).ListWriters(ctx)
+	return slices.ContainsFunc(writers, func(writer registry.TableWriter) bool {
+		return writer.Table == d.Table.Name && writer.InstanceID != indexing.GetWriterPresence(e).InstanceID && !slices.Contains(writer.Indexes, d.GetSignature())
+	}), err
+}

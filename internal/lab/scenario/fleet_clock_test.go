@@ -1,0 +1,193 @@
+package scenario_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/nuvola-fleet/ledger"
+	"github.com/nuvola-fleet/ledger/internal/base/config"
+	"github.com/nuvola-fleet/ledger/internal/delivery/peer/memnet"
+	"github.com/nuvola-fleet/ledger/internal/lab/scenario"
+)
+
+// The store's time shows only the last two of these offsets.
+var memberClockOffsets = []time.Duration{-150 * time.Millisecond, 150 * time.Millisecond, -1800 * time.Millisecond, 1800 * time.Millisecond, -time.Hour, 9000 * time.Hour}
+
+// clockedFleet is members whose store reports its time with an uncertainty of 2 s.
+type clockedFleet struct {
+	*cluster
+	network *memnet.Network
+	members []*clockedInstance
+	// lastCommit is the last of commitCount commits of requireOrderedCommit.
+	lastCommit  ledger.Commit
+	commitCount int
+}
+
+// runWithClockedFleet runs script for each of memberClockOffsets, with a partition for each commit.
+func runWithClockedFleet(t *testing.T, script func(f *clockedFleet, offset time.Duration)) {
+	var boundaries []string
+	for index := range 100 {
+		boundaries = append(boundaries, fmt.Sprintf("k%02d", index))
+	}
+	for _, offset := range memberClockOffsets {
+		t.Run(fmt.Sprint(offset), func(t *testing.T) {
+			runScenario(t, boundaries, func(c *cluster) {
+				script(&clockedFleet{cluster: c, network: memnet.NewNetwork(1, memnet.Conditions{Delay: 300 * time.Microsecond, Jitter: 300 * time.Microsecond})}, offset)
+			})
+		})
+	}
+}
+
+// addMember opens a member on the machine whose wall clock is clockID.
+func (f *clockedFleet) addMember(clockID uint64, offsets clockOffsets) *clockedInstance {
+	node := f.network.AddNode()
+	offsets.store, offsets.uncertainty = offsets.store+time.Second, 2*time.Second
+	m := f.openClockedInstance(clockID, offsets, func(settings *config.Config) { settings.Peers = node })
+	f.members = append(f.members, m)
+	return m
+}
+
+// addMachines opens a member on a new machine for each of wallOffsets, and returns the last one.
+func (f *clockedFleet) addMachines(wallOffsets ...time.Duration) (last *clockedInstance) {
+	for _, offset := range wallOffsets {
+		last = f.addMember(uint64(len(f.members)+1), clockOffsets{wall: offset})
+	}
+	return last
+}
+
+func (i *clockedInstance) stepWallClock(offset time.Duration) {
+	offsets := *i.offsets.Load()
+	offsets.wall = offset
+	i.offsets.Store(&offsets)
+}
+
+// requireOrderedCommit commits to the next partition, so that only the clocks order the commit after the last one.
+func (f *clockedFleet) requireOrderedCommit(writer *clockedInstance) {
+	f.t.Helper()
+	commit, err := writer.RunTransaction(f.t.Context(), putValues(fmt.Sprintf("k%02d=1", f.commitCount%100)))
+	requireNoError(f.t, err)
+	if commit.Timestamp <= f.lastCommit.Timestamp {
+		f.t.Fatalf("offsets=%+v memberCount=%d: a commit sorts %d µs before the acknowledged one", *writer.offsets.Load(), len(f.members), f.lastCommit.Timestamp-commit.Timestamp)
+	}
+	f.lastCommit, f.commitCount = commit, f.commitCount+1
+}
+
+// requireExactCommit checks that a commit has the usual latency, and a timestamp within its call.
+func (f *clockedFleet) requireExactCommit(writer *clockedInstance) {
+	f.t.Helper()
+	startedAt := time.Now()
+	f.requireOrderedCommit(writer)
+	if delay, latency := f.lastCommit.Timestamp.GetTime().Sub(startedAt), time.Since(startedAt); delay < -5*time.Millisecond || delay > latency || latency > 4*scenario.RoundTrip {
+		f.t.Fatalf("offsets=%+v: the timestamp is %v after the start of a call of %v", *writer.offsets.Load(), delay, latency)
+	}
+}
+
+func (f *clockedFleet) requireOrderFor(duration time.Duration) {
+	f.t.Helper()
+	for startedAt := time.Now(); time.Since(startedAt) < duration; {
+		for _, m := range f.members {
+			f.requireOrderedCommit(m)
+		}
+	}
+}
+
+func TestNewMemberUsesFleetTimeForItsFirstCommit(t *testing.T) {
+	runWithClockedFleet(t, func(f *clockedFleet, offset time.Duration) {
+		f.requireExactCommit(f.addMachines(0, 0))
+		joiner := f.addMachines(offset)
+		if lead := time.Until(joiner.GetTimestamp().GetTime()); lead.Abs() > 5*time.Millisecond {
+			f.t.Fatalf("GetTimestamp is %v ahead of the real time, expected 0", lead)
+		}
+		f.requireExactCommit(joiner)
+		f.requireExactCommit(f.members[0])
+	})
+}
+
+func TestStepOfOneMemberClockShiftsNoTimestamp(t *testing.T) {
+	for _, memberCount := range []int{2, 3, 8} {
+		runWithClockedFleet(t, func(f *clockedFleet, offset time.Duration) {
+			f.addMachines(make([]time.Duration, memberCount)...)
+			time.Sleep(joinTime)
+			for _, stepped := range f.members {
+				for _, wallOffset := range []time.Duration{offset, 0} {
+					stepped.stepWallClock(wallOffset)
+					f.requireExactCommit(stepped)
+					time.Sleep(15 * time.Second)
+					for _, m := range f.members {
+						f.requireExactCommit(m)
+					}
+				}
+			}
+		})
+	}
+}
+
+// The fleet's time changes with each of the first members, since no two clocks agree.
+func TestMembersKeepOrderWhileTheirMedianChanges(t *testing.T) {
+	runWithClockedFleet(t, func(f *clockedFleet, offset time.Duration) {
+		offset = min(max(offset, -900*time.Millisecond), 900*time.Millisecond)
+		for _, fraction := range []float64{1, -1, 0, -0.9, -0.8, 0.7, 0.9, 0.4} {
+			f.requireOrderedCommit(f.addMachines(time.Duration(fraction * float64(offset))))
+			f.requireOrderFor(8 * time.Second)
+		}
+		for len(f.members) > 2 {
+			requireNoError(f.t, f.members[0].Close(f.t.Context()))
+			f.members = f.members[1:]
+			f.requireOrderFor(8 * time.Second)
+		}
+	})
+}
+
+func TestTwoMembersOutvoteTheFirst(t *testing.T) {
+	runWithClockedFleet(t, func(f *clockedFleet, offset time.Duration) {
+		f.addMachines(offset, 0, 0)
+		time.Sleep(10 * time.Second)
+		for _, m := range f.members {
+			f.requireExactCommit(m)
+		}
+	})
+}
+
+func TestMembersOfOneMachineHaveOneVote(t *testing.T) {
+	runWithClockedFleet(t, func(f *clockedFleet, offset time.Duration) {
+		f.addMachines(0, 0)
+		for range 3 {
+			f.requireExactCommit(f.addMember(3, clockOffsets{wall: offset}))
+		}
+	})
+}
+
+func TestMembersOutvoteStoreClockBeforeTheirFirstCommit(t *testing.T) {
+	runWithClockedFleet(t, func(f *clockedFleet, offset time.Duration) {
+		f.addMember(1, clockOffsets{store: offset})
+		f.addMember(2, clockOffsets{store: offset}).requireRealTimestamp("a=1")
+	})
+}
+
+// Alone, an instance whose clock is as slow as the store's cannot tell.
+func TestMemberAsSlowAsStoreClockExpiresNothingEarly(t *testing.T) {
+	runScenario(t, threePartitions, func(c *cluster) {
+		const maxAge, offset = 5 * time.Minute, -10 * time.Minute
+		f := &clockedFleet{cluster: c, network: memnet.NewNetwork(1, memnet.Conditions{})}
+		for clockID := range uint64(3) {
+			f.addMember(1+clockID, clockOffsets{store: offset})
+		}
+		f.addMember(4, clockOffsets{wall: offset, store: offset}).requireRealTimestamp("a=1")
+		expirer := c.openClockedInstance(5, clockOffsets{})
+		requireNoError(c.t, expirer.DeclareRetention("a", ledger.Retention{MaxAge: maxAge}))
+		requireNoError(c.t, expirer.ApplyRetention(c.t.Context()))
+		expirer.requireValues("a=1")
+	})
+}
+
+func TestMemberWithoutPeersKeepsFleetTime(t *testing.T) {
+	runWithClockedFleet(t, func(f *clockedFleet, offset time.Duration) {
+		survivor := f.addMachines(0, 0, offset)
+		for _, m := range f.members[:2] {
+			requireNoError(f.t, m.Close(f.t.Context()))
+			time.Sleep(time.Minute)
+			f.requireExactCommit(survivor)
+		}
+	})
+}

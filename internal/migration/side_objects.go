@@ -1,0 +1,72 @@
+package migration
+
+import (
+	"bytes"
+	"context"
+	"errors"
+
+	"github.com/nuvola-fleet/ledger/internal/base/failure"
+	"github.com/nuvola-fleet/ledger/internal/format/codec"
+	"github.com/nuvola-fleet/ledger/internal/registry"
+	"github.com/nuvola-fleet/ledger/internal/storeio"
+	"github.com/nuvola-fleet/ledger/objectstore"
+)
+
+// revokeExports keeps increments from continuing the exports that version 0.3 took of format 1. The heads have not stored their timestamps.
+func (u *upgrade) revokeExports(ctx context.Context) error {
+	exports, err := u.partitions.Store.ListObjects(ctx, u.partitions.Directory.Names.GetExportPrefix())
+	if err == nil {
+		err = u.format.ReloadMarker(ctx) // After the listing, so that the listed exports precede the upgrade.
+	}
+	if err != nil || u.format.IsWritable() {
+		return err
+	}
+	for _, export := range exports {
+		_, err := u.partitions.Store.PutIdempotently(ctx, export.Name, codec.SealEnvelope(codec.KindProbe, nil), export.ETag)
+		if err != nil && !errors.Is(err, objectstore.ErrPreconditionFailed) {
+			return err
+		}
+	}
+	return nil
+}
+
+// rewriteRegistry keeps earlier releases from storing a retention policy, which current instances would apply.
+func (u *upgrade) rewriteRegistry(ctx context.Context) error {
+	name := u.partitions.Directory.Names.GetRegistryName()
+	return u.runStep(ctx, func(ctx context.Context) error {
+		if err := u.partitions.Store.CreateObject(ctx, name, registry.EncodeEmptyRegistry()); err != nil {
+			return err
+		}
+		return u.upgradeEnvelope(ctx, codec.KindRegistry, name)
+	})
+}
+
+// rewriteRoster keeps the members of earlier releases from joining again after a pause, and from evicting others.
+func (u *upgrade) rewriteRoster(ctx context.Context) error {
+	return u.runStep(ctx, func(ctx context.Context) error {
+		return u.upgradeEnvelope(ctx, codec.KindRoster, u.partitions.Directory.Names.GetRosterName())
+	})
+}
+
+func (u *upgrade) upgradeEnvelope(ctx context.Context, kind codec.Kind, name string) error {
+	return u.convertObject(ctx, name, func(body []byte) ([]byte, error) { return codec.UpgradeEnvelope(kind, body) })
+}
+
+// convertObject replaces the object called name with the result of convert, until that returns its argument. It accepts an absent object.
+func (u *upgrade) convertObject(ctx context.Context, name string, convert func(body []byte) ([]byte, error)) error {
+	object, err := u.partitions.Store.GetObject(ctx, name, objectstore.NoETag)
+	for err == nil {
+		var converted []byte
+		if converted, err = convert(object.Body); err != nil {
+			return &failure.ObjectError{Name: name, Err: err}
+		}
+		if bytes.Equal(converted, object.Body) {
+			return nil
+		}
+		object, _, err = u.partitions.Store.SwapObject(ctx, storeio.Swap{Name: name, Body: converted, ExpectedETag: object.ETag})
+	}
+	if errors.Is(err, objectstore.ErrNotFound) {
+		return nil
+	}
+	return err
+}

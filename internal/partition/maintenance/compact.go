@@ -1,0 +1,52 @@
+package maintenance
+
+import (
+	"context"
+
+	"github.com/nuvola-fleet/ledger/internal/base/telemetry"
+	"github.com/nuvola-fleet/ledger/internal/format/compaction"
+	"github.com/nuvola-fleet/ledger/internal/format/head"
+	"github.com/nuvola-fleet/ledger/internal/format/tree"
+)
+
+// One range deletion starts a step in each of its heads. Beyond fullDeletionStepCount, the steps
+// of an instance share the leaves of that many. None waits, because it holds its head's claim.
+const fullDeletionStepCount = 4
+
+// compactHead is a flush that also does one step of the head's range deletions or purges. The
+// PUT that installs it claims the next step. A closing instance leaves that to the next writer.
+func (s *Service) compactHead(ctx context.Context, view *View) (err error) {
+	plan := view.Head.PlanFlush(s.Settings)
+	if s.Tasks.IsDraining() && plan.IsEmpty() {
+		return nil
+	}
+	shape := view.GetShape(s.Settings)
+	editor, edit, step := s.newEditor(view, shape), newEdit(view), compaction.NewStep(view.Head)
+	piece := head.Piece{Start: view.Keys.Start, LiveRoot: view.LiveRoot, HistoryRoot: view.HistoryRoot}
+	if err := edit.FlushEntries(ctx, editor, shape, piece, step.ExtendFlush(view.Head, plan)); err != nil {
+		return err
+	}
+	piece = edit.Pieces[0]
+	if piece.HistoryRoot, _, err = editor.InsertEntries(ctx, tree.SectionHistory, piece.HistoryRoot, edit.Displaced); err != nil {
+		return err
+	}
+	// A step that outlasts its claim is repeated by others, with half as many leaves each time.
+	leafCount := s.Settings.CompactionLeafCount >> (max(view.Load.ClaimCount, 1) - 1)
+	if step.Result.DeletionCount > 0 {
+		leafCount = leafCount * fullDeletionStepCount / max(int(s.deletionStepCount.Add(1)), fullDeletionStepCount)
+		defer s.deletionStepCount.Add(-1)
+	}
+	if err := step.EditTrees(ctx, editor, &piece, leafCount); err != nil {
+		return err
+	}
+	edit.Pieces[0], edit.Displaced, edit.Compaction, edit.Replaced = piece, nil, step.Result, step.ReleasedValues
+	installed, err := s.installEdit(ctx, view, head.KindInstallFlush, edit, editor)
+	if installed == nil {
+		return err
+	}
+	s.Telemetry.CountEvent(telemetry.MaintenanceCompaction)
+	if !installed.Head.NeedsCompaction() || !plan.IsEmpty() {
+		s.startSweep(installed)
+	}
+	return nil
+}

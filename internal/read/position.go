@@ -1,0 +1,174 @@
+package read
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/nuvola-fleet/ledger/internal/base/failure"
+	"github.com/nuvola-fleet/ledger/internal/format/head"
+	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
+	"github.com/nuvola-fleet/ledger/internal/format/streams"
+	"github.com/nuvola-fleet/ledger/internal/format/tree"
+	"github.com/nuvola-fleet/ledger/internal/partition"
+)
+
+// getPosition returns the append after which a consumer continues with scan, or "" once scan has left its stream.
+func (scan Scan) getPosition() string {
+	key, isContinuation := strings.CutSuffix(cmp.Or(scan.firstPageStart, scan.Keys.Start), "\x00")
+	if !isContinuation || streams.GetPosition(key) != key || !strings.HasPrefix(scan.Keys.Start, streams.GetPrefix(key)+"@") {
+		return ""
+	}
+	return key
+}
+
+// streamReader reads the streams of one pin.
+type streamReader struct {
+	session *Session
+	pin     *pin
+	// committed has the versions of the committed intents in the keys of the scan.
+	committed []tree.Entry
+}
+
+// checkPosition returns ErrHistoryUnavailable if scan would skip a removed append. Package streams states the rule.
+func (r streamReader) checkPosition(ctx context.Context, scan Scan) error {
+	position := scan.getPosition()
+	if position == "" || !r.pin.view.Keys.ContainsKey(position) || r.session.reader.AcceptsErasures {
+		return nil
+	}
+	prefix, timestamp, _ := head.ParseAppendKey(position)
+	value, hasValue, err := r.pin.view.FindVersion(ctx, r.session.reader.Partitions.Objects, position)
+	if hasValue = hasValue && !value.IsTombstone() && r.includesVersion(&value); err != nil || hasValue && isOriginalEvent(&value) {
+		return err
+	}
+	if !hasValue {
+		if err := r.requireEarlierVersion(ctx, position); err != nil {
+			return err
+		}
+		scan.AcknowledgedGapTimestamp = 0
+	}
+	later, expiryTimestamp, err := r.findLaterGaps(ctx, position)
+	// A put can hide the last gap of raw appends. An import that returns all of them writes the position too.
+	isHiddenByPut := hasValue && expiryTimestamp > value.Timestamp && strings.HasPrefix(prefix, keyrange.UserNamespace)
+	if err == nil && (later.GapTimestamp > scan.AcknowledgedGapTimestamp || isHiddenByPut) {
+		err = fmt.Errorf("%w: appends after the position at timestamp %d have been removed; list again without After", failure.ErrHistoryUnavailable, timestamp)
+	}
+	return err
+}
+
+// isOriginalEvent reports whether value is the version that appended an event to a log. Those expire oldest first, so no gap follows it.
+func isOriginalEvent(value *tree.Entry) bool {
+	prefix, timestamp, _ := head.ParseAppendKey(value.Key)
+	return timestamp == value.Timestamp && strings.HasPrefix(prefix, keyrange.TableNamespace)
+}
+
+func (r streamReader) includesVersion(version *tree.Entry) bool {
+	return r.session.snapshot == nil || r.session.snapshot.includesVersion(version)
+}
+
+// requireEarlierVersion returns ErrHistoryUnavailable unless the stream has a version at or below position.
+func (r streamReader) requireEarlierVersion(ctx context.Context, position string) error {
+	view, snapshot := r.pin.view, r.session.snapshot
+	prefix, timestamp, _ := head.ParseAppendKey(position)
+	keys := keyrange.Range{Start: streams.GetFirstPosition(prefix, 0), End: keyrange.ForKey(streams.GetMarkerKey(position)).End}
+	hasLaterCommit := view.MaxCommitTimestamp >= timestamp || slices.ContainsFunc(r.committed, func(version tree.Entry) bool { return version.Timestamp >= timestamp })
+	isAfterRead := !hasLaterCommit || snapshot != nil && timestamp > snapshot.MaxTimestamp
+	isIntent := slices.ContainsFunc(view.Intents, func(in head.Intent) bool { return len(in.GetAppendRanges(keyrange.ForKey(position))) > 0 })
+	if isAfterRead || isIntent || position == streams.GetFirstPosition(prefix, timestamp) {
+		return nil
+	}
+	if timestamp < view.HistoryFloors.GetRemovalTimestamp(position, head.RemovalErased) {
+		keys.Start = position // The erased range may start inside the stream, or an import may have returned only earlier events.
+	}
+	var earlier streams.Summary
+	end := keyrange.ForKey(position).End
+	err := r.visitVersions(ctx, keys, 1, func(version tree.Entry) bool {
+		earlier.AddVersion(version)
+		return !earlier.HasVersionBelow(end)
+	})
+	if earlier.FinishKey(); err == nil && !earlier.HasVersionBelow(end) {
+		err = fmt.Errorf("%w: the append at timestamp %d has been removed or is of another database, and later ones may be missing; list again without After",
+			failure.ErrHistoryUnavailable, timestamp)
+	}
+	return err
+}
+
+// findLaterGaps describes the gaps above position. expiryTimestamp is the latest commit of an expiry there, even if a value follows it.
+func (r streamReader) findLaterGaps(ctx context.Context, position string) (later streams.Summary, expiryTimestamp uint64, err error) {
+	prefix, _, _ := head.ParseAppendKey(position)
+	keys := keyrange.Range{Start: keyrange.ForKey(position).End, End: streams.GetFirstPosition(prefix, r.pin.view.GetExpiryBound()+1)}
+	err = r.visitVersions(ctx, keys, 0, func(version tree.Entry) bool {
+		if streams.GetPosition(version.Key) > position && r.includesVersion(&version) {
+			if later.AddVersion(version); streams.IsExpiry(&version) && !streams.IsMarkerKey(version.Key) {
+				expiryTimestamp = max(expiryTimestamp, version.Timestamp)
+			}
+		}
+		return true
+	})
+	later.FinishKey()
+	return later, expiryTimestamp, err
+}
+
+// visitVersions passes the stored and the committed versions of the stream of keys to visit, by key and then oldest first, until that returns false.
+func (r streamReader) visitVersions(ctx context.Context, keys keyrange.Range, expectedCount int, visit func(tree.Entry) bool) error {
+	if keys.IsEmpty() {
+		return nil
+	}
+	s, prefix := r.session, streams.GetPrefix(strings.TrimSuffix(keys.Start, "\x00"))
+	committed, err := s.listIntentEntries(ctx, r.pin, keys)
+	if err != nil {
+		return err
+	}
+	sources := newVersionMerger(ctx, s.reader.Partitions.Objects, partition.Segment{Keys: keys, View: r.pin.view}, head.GetHistoryRange(keys), tree.ScanOptions{ExpectedCount: expectedCount})
+	defer sources.closeScanners()
+	sources.addEntries(committed)
+	walk := &versionWalk{rangeWalk: rangeWalk{
+		session: &Session{snapshot: NewSnapshot(head.MaxTimestamp)},
+		visit:   func(version tree.Entry) bool { return streams.GetPrefix(version.Key) != prefix || visit(version) },
+	}}
+	return walk.visitKeys(sources.streams)
+}
+
+// gapAcknowledger implements Scan.AcknowledgesGaps for the entries of one pin, in scan order.
+type gapAcknowledger struct {
+	streamReader
+	// later describes the gaps above the first imported event of the stream with prefix.
+	prefix string
+	later  streams.Summary
+}
+
+func (a *gapAcknowledger) setGapTimestamp(ctx context.Context, event *tree.Entry) (err error) {
+	if event.EndTimestamp = 0; isOriginalEvent(event) || streams.GetPosition(event.Key) == "" {
+		return nil
+	}
+	if prefix := streams.GetPrefix(event.Key); prefix != a.prefix {
+		a.prefix = prefix
+		a.later, _, err = a.findLaterGaps(ctx, event.Key)
+	}
+	if event.Key < a.later.Gap {
+		event.EndTimestamp = a.later.GapTimestamp
+	}
+	return err
+}
+
+// VisitStreams passes the prefix and the summary of each stream in keys at timestamp to visit.
+func (r Reader) VisitStreams(ctx context.Context, keys keyrange.Range, timestamp uint64, visit func(prefix string, summary *streams.Summary) error) (visitErr error) {
+	prefix, summary := "", &streams.Summary{}
+	addVersion := func(version tree.Entry) bool {
+		if next := streams.GetPrefix(version.Key); next != prefix {
+			if summary.FinishKey(); summary.GetStart() != "" {
+				visitErr = visit(prefix, summary)
+			}
+			prefix, summary = next, &streams.Summary{}
+		}
+		summary.AddVersion(version)
+		return visitErr == nil
+	}
+	_, err := r.ScanVersions(WithoutValues(ctx), keys, timestamp, func(version tree.Entry) bool { return streams.GetPosition(version.Key) == "" || addVersion(version) })
+	if err == nil && visitErr == nil {
+		addVersion(tree.Entry{})
+	}
+	return cmp.Or(visitErr, err)
+}

@@ -1,0 +1,152 @@
+package transfer
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/nuvola-fleet/ledger/internal/engine"
+	"github.com/nuvola-fleet/ledger/internal/format/head"
+	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
+	"github.com/nuvola-fleet/ledger/internal/format/streams"
+	"github.com/nuvola-fleet/ledger/internal/format/tree"
+	"github.com/nuvola-fleet/ledger/internal/partition"
+	"github.com/nuvola-fleet/ledger/internal/read"
+)
+
+// StreamImport finds the markers that an import into an existing database must write, so that
+// no listing there skips a removed event. It holds a few keys per stream. The zero value is empty.
+type StreamImport struct {
+	// ExportTimestamp is that of the export's snapshot, or 0 for an input without a header.
+	ExportTimestamp uint64
+	// ReplacesStreams means that the import deletes the events that the export lacks.
+	ReplacesStreams bool
+
+	streams map[string]*exportedStream
+}
+
+// exportedStream has the records of one stream. lastPosition is the highest of them.
+type exportedStream struct {
+	streams.Summary
+	lastPosition string
+}
+
+// AddRecord takes any record of the export. The versions of one key must be adjacent, and oldest first.
+func (s *StreamImport) AddRecord(record tree.Entry) {
+	position := streams.GetPosition(record.Key)
+	if position == "" {
+		return
+	}
+	if s.streams == nil {
+		s.streams = map[string]*exportedStream{}
+	}
+	exported := cmp.Or(s.streams[streams.GetPrefix(position)], &exportedStream{})
+	exported.AddVersion(tree.Entry{Key: record.Key, Timestamp: max(record.Timestamp, 1), Flags: record.Flags})
+	s.streams[streams.GetPrefix(position)], exported.lastPosition = exported, max(exported.lastPosition, position)
+}
+
+// GetKeys returns the keys of the exported streams.
+func (s *StreamImport) GetKeys() keyrange.Set {
+	var ranges []keyrange.Range
+	for prefix := range s.streams {
+		ranges = append(ranges, keyrange.Range{Start: streams.GetFirstPosition(prefix, 0), End: streams.GetFirstPosition(prefix, head.MaxTimestamp)})
+	}
+	return keyrange.NewSet(ranges...)
+}
+
+// ListGapWrites compares the export with the streams that keys have at timestamp, before the import. It returns
+// ascending writes, which the import must commit before its records. They may be divided, and repeated.
+func (s *StreamImport) ListGapWrites(ctx context.Context, reader read.Reader, keys keyrange.Set, timestamp uint64) (writes []head.Write, err error) {
+	unvisited, freshness := maps.Clone(s.streams), reader.Partitions.RequireFresh()
+	addStream := func(prefix string, stored *streams.Summary) error {
+		delete(unvisited, prefix)
+		view, err := reader.Partitions.LoadHead(ctx, streams.GetFirstPosition(prefix, 0), freshness)
+		if err != nil {
+			return err
+		}
+		if gap := s.findGap(prefix, stored, view); gap != "" && gap != stored.Gap {
+			writes = append(writes, head.Write{Operation: head.OperationExpire, Key: streams.GetMarkerKey(gap)})
+		}
+		return nil
+	}
+	for _, part := range keys {
+		if err := reader.VisitStreams(ctx, part, timestamp, addStream); err != nil {
+			return nil, err
+		}
+	}
+	for _, prefix := range slices.Sorted(maps.Keys(unvisited)) {
+		if err := addStream(prefix, &streams.Summary{}); err != nil {
+			return nil, err
+		}
+	}
+	slices.SortFunc(writes, func(first, second head.Write) int { return strings.Compare(first.Key, second.Key) })
+	return writes, nil
+}
+
+// findGap returns the position below which a stream may lack events after the import, or "" if it needs no marker. view owns the stream.
+func (s *StreamImport) findGap(prefix string, stored *streams.Summary, view *partition.View) string {
+	exported := cmp.Or(s.streams[prefix], &exportedStream{})
+	exported.FinishKey()
+	_, lastTimestamp, _ := head.ParseAppendKey(exported.lastPosition)
+	gap, end := exported.Gap, streams.GetFirstPosition(prefix, max(s.ExportTimestamp, lastTimestamp)+1)
+	if _, timestamp, _ := head.ParseAppendKey(cmp.Or(exported.FirstValue, end)); gap == "" && s.ReplacesStreams {
+		// The source has no earlier version, so it has erased that part of the stream, or its export lacks the expiries.
+		if start := streams.GetFirstPosition(prefix, timestamp); stored.HasVersionBelow(start) {
+			gap = start
+		}
+	}
+	// An erasure here may have destroyed events that are later than the export.
+	erasedEnd := streams.GetFirstPosition(prefix, min(view.HistoryFloors.GetErasureTimestamp(end), view.MaxPurgedTimestamp)+1)
+	if exported.lastPosition != "" && erasedEnd > end && !stored.HasVersionBelow(end) {
+		gap = erasedEnd
+	}
+	return gap
+}
+
+// ListGapReversals returns the writes that give the markers in keys, as they are at timestamp, their state at earlierTimestamp.
+func ListGapReversals(ctx context.Context, reader read.Reader, keys keyrange.Set, earlierTimestamp, timestamp uint64) (writes []head.Write, err error) {
+	current := map[string]tree.Entry{}
+	for _, part := range keys {
+		_, _, err := reader.ScanVersionsAfter(read.WithoutValues(ctx), part, earlierTimestamp, max(earlierTimestamp, timestamp), func(version tree.Entry) bool {
+			if streams.IsMarkerKey(version.Key) {
+				current[version.Key] = version
+			}
+			return true
+		})
+		if err != nil {
+			return nil, err
+		}
+	}
+	for _, key := range slices.Sorted(maps.Keys(current)) {
+		var earlier tree.Entry
+		if _, err := reader.ScanVersions(ctx, keyrange.ForKey(key), earlierTimestamp, func(version tree.Entry) bool { earlier = version; return true }); err != nil {
+			return nil, err
+		}
+		switch wasSet, isSet := streams.IsExpiry(&earlier), streams.IsExpiry(new(current[key])); {
+		case wasSet && !isSet:
+			writes = append(writes, head.Write{Operation: head.OperationExpire, Key: key})
+		case isSet && !wasSet:
+			writes = append(writes, head.Write{Operation: head.OperationDelete, Key: key})
+		}
+	}
+	return writes, nil
+}
+
+// CommitWrites commits writes, which have no values, in as many calls of runTransaction as they need.
+func CommitWrites(ctx context.Context, writes []head.Write, runTransaction func(context.Context, func(*engine.Run) error) error) error {
+	const maxWriteCount = 1024
+	for batch := range slices.Chunk(writes, maxWriteCount) {
+		err := runTransaction(ctx, func(run *engine.Run) error {
+			for _, write := range batch {
+				run.Transaction.AddWrite(write)
+			}
+			return nil
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
