@@ -3,6 +3,7 @@ package recordremoval
 import (
 	"context"
 	"errors"
+	"slices"
 	"strings"
 
 	"github.com/nuvola-fleet/ledger/internal/catalog"
@@ -115,7 +116,7 @@ func (b *recordBatch) deleteRecords(batch *removal.Batch, maxValueCount int) err
 		if err != nil {
 			return err
 		}
-		values = append(values[:len(values):len(values)], tree.Entry{})
+		values = append(slices.Clip(values), tree.Entry{})
 		for ; len(values) > 1; values, maxValueCount = values[1:], maxValueCount-1 {
 			value := values[0]
 			if maxValueCount <= 0 || b.isFull() || !batch.HasRoom() {

@@ -15,7 +15,7 @@ import (
 )
 
 const (
-	// A batch reads up to maxBatchReadSize bytes. Its index entries take up to
+	// MaxBatchReadSize bounds the bytes that a batch reads. Its index entries take up to
 	// MaxHeadSize/HeadSizeRatio bytes, so that BatchWidth of them leave room for a head's other writers.
 	MaxBatchReadSize = 8 << 20
 	HeadSizeRatio    = 8

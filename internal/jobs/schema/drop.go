@@ -171,7 +171,7 @@ func deleteFromParents(ctx context.Context, l catalog.Layout, e *engine.Engine, 
 	})
 }
 
-// listDroppedIndexes returns the IDs that no table has any more, except those in excluded.
+// ListDroppedIndexes returns the IDs that no table has any more, except those in excluded.
 func ListDroppedIndexes(c *catalog.Catalog, excluded []uint64) (ids []uint64) {
 	isStored := map[uint64]bool{}
 	for _, table := range c.Tables {

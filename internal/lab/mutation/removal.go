@@ -13,7 +13,7 @@ var removalMutations = []Mutation{
 	{"import-starts-beside-removal", "internal/jobs", "TestImportFinishesRemovalThatStartsDuringItsCheck", []Edit{
 		{"internal/jobs/start.go", `!j.Kind.IsRemoval()`, `false`},
 	}},
-	{"job-supersedes-no-restore", removalTests, "TestResumedRestoreWritesNoDroppedValue", []Edit{
+	{"job-supersedes-no-import", "internal/jobs", "TestStalledCallCommitsNothingAfterItsJobHasFinished", []Edit{
 		{"internal/jobs/start.go", `= StateSuperseded, j.ID`, `= StateRunning, j.ID`},
 	}},
 	{"cutoff-misses-earlier-commit", removalTests, "TestCutoffCoversEarlierCommitOfClockAhead", []Edit{
