@@ -154,8 +154,8 @@ func convertForExistingDatabase(records []tree.Entry) (converted, hiddenKeys []t
 		}
 		isIgnored := record.Flags&flagOmitted != 0 || streams.IsMarkerKey(record.Key) || record.IsTombstone() && txn.IsRecordKey(record.Key) || txn.IsRefusal(record)
 		switch {
-		case isLegacyValue || isIgnored:
-		case strings.HasPrefix(record.Key, progressKeyPrefix) || strings.HasPrefix(record.Key, sortedProgressKeyPrefix) || strings.HasPrefix(record.Key, keyrange.JobNamespace):
+		case isLegacyValue || isIgnored || isJobKey(record.Key):
+		case strings.HasPrefix(record.Key, progressKeyPrefix) || strings.HasPrefix(record.Key, sortedProgressKeyPrefix):
 			// The import that this record belongs to may replace every value of the transaction that writes it.
 			hiddenKeys = append(hiddenKeys, record)
 		default:

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/nuvola-fleet/ledger"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
@@ -27,6 +28,9 @@ func (j *importJob) loadDatabase(ctx context.Context, load bulk.Load) error {
 		progress := newProgressCounter(j.options.OnProgress, "records imported", j.recordCount)
 		var previous tree.Entry
 		loadRecord := j.selectLoadedVersions(func(entry tree.Entry) error {
+			if isJobKey(entry.Key) && !j.isWholeDatabase() {
+				return nil
+			}
 			if entry.Key != previous.Key {
 				previous.Timestamp = 0
 			}
@@ -45,3 +49,11 @@ func (j *importJob) loadDatabase(ctx context.Context, load bulk.Load) error {
 	}
 	return err
 }
+
+// isWholeDatabase reports whether a load continues the exported database. Only then does it take over
+// the jobs of that: beside other records, an unfinished erasure would destroy values that it never covered.
+func (j *importJob) isWholeDatabase() bool {
+	return j.bounds.onlyHeader != nil && len(j.bounds.onlyHeader.Prefix) == 0 && !j.options.SkipTables
+}
+
+func isJobKey(key string) bool { return strings.HasPrefix(key, keyrange.JobNamespace) }
