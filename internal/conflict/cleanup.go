@@ -3,6 +3,7 @@ package conflict
 import (
 	"context"
 	"log/slog"
+	"slices"
 
 	"github.com/nuvola-fleet/ledger/internal/base/background"
 	"github.com/nuvola-fleet/ledger/internal/base/telemetry"
@@ -22,9 +23,10 @@ func (r *Resolver) noticeExpiredIntents(view *partition.View, isCombiner bool) {
 	if !view.IsActive() {
 		return // Its intents stay, so each check would start the next.
 	}
+	deferred := r.Partitions.Writers.ListDeferredAttempts(view)
 	for index := range view.Intents {
 		owner := view.Intents[index].Owner
-		if _, isDeferred := r.Partitions.FindDeferredStatus(view, owner.Attempt); isDeferred {
+		if slices.Contains(deferred, owner.Attempt) {
 			continue
 		}
 		if isCombiner || !r.mayAwaitBatch(view, &view.Intents[index]) {

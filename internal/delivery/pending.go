@@ -3,7 +3,6 @@ package delivery
 import (
 	"cmp"
 	"context"
-	"sync/atomic"
 	"time"
 
 	"go.opentelemetry.io/otel/trace"
@@ -21,7 +20,7 @@ type Result struct {
 	WasNeeded bool
 }
 
-// Pending is a request in the queue of a head. The queue's goroutine owns the fields until Done is closed.
+// Pending is a request in the queue of a head. The head's writer owns the fields until Done is closed.
 type Pending struct {
 	Request *head.Request
 	// Freshness applies to a revision on which a failed condition is reported without a PUT.
@@ -52,8 +51,8 @@ type Pending struct {
 	IsContended bool
 	// HasTurn marks a Commit that may have read the writes of the Commits with turns before it.
 	HasTurn bool
-	// HasWaitedForKeys marks a request that an intent, a barrier or a turn has kept in the queue. Any goroutine may read it.
-	HasWaitedForKeys atomic.Bool
+	// HasWaitedForKeys marks a request that an intent, a barrier or a turn has kept in the queue.
+	HasWaitedForKeys bool
 	// IsLatencyCritical justifies store requests that only save time.
 	IsLatencyCritical bool
 	// PostingLead is how long before EnqueuedAt a copy of the request was posted.

@@ -8,7 +8,7 @@ import (
 	"context"
 )
 
-// Route gets an instance's requests applied to one head. Only the goroutine of that head's queue calls it.
+// Route carries an instance's requests through the store, to another instance that writes their head. Only the goroutine of the head's writer calls it.
 type Route interface {
 	// DeliverRequests works on requests, whose outcomes view does not show, and returns those that
 	// it leaves to the next route. If it leaves none, it returns when the next round is due.
@@ -17,7 +17,7 @@ type Route interface {
 	ReleaseRequest(request *Pending)
 }
 
-// Heads is a route's access to the instance's heads. A later revision wakes the head's queue.
+// Heads is a route's access to the instance's heads. A later revision wakes the head's writer.
 type Heads interface {
 	// RequireFresh returns the Freshness that accepts only store requests sent from now on.
 	RequireFresh() Freshness

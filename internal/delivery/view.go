@@ -88,7 +88,12 @@ type DeferredRead struct {
 
 // AcceptsRequest reports whether a store request with that sequence and time is recent enough.
 func (f Freshness) AcceptsRequest(sequence uint64, requestedAt time.Time) bool {
-	return sequence >= f.Sequence && (f.MaxAge == 0 || time.Since(requestedAt) < f.MaxAge)
+	return f.AcceptsRequestAt(time.Now(), sequence, requestedAt)
+}
+
+// AcceptsRequestAt is AcceptsRequest at the time now.
+func (f Freshness) AcceptsRequestAt(now time.Time, sequence uint64, requestedAt time.Time) bool {
+	return sequence >= f.Sequence && (f.MaxAge == 0 || now.Sub(requestedAt) < f.MaxAge)
 }
 
 // SelectLaterView returns the higher revision with the later sequence of the

@@ -15,7 +15,7 @@ func (m *Manager) SubmitBatch(ctx context.Context, view *View, requests []*head.
 		batch[index].MinRevision = view.Revision
 		defer close(batch[index].Cancelled)
 	}
-	m.queues.EnqueueRequests(view.Keys.Start, view, batch...)
+	m.Writers.EnqueueRequests(view, batch...)
 	for _, p := range batch {
 		select {
 		case <-p.Done:

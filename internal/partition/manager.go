@@ -3,13 +3,9 @@
 package partition
 
 import (
-	"sync"
-
 	"github.com/nuvola-fleet/ledger/internal/base/background"
 	"github.com/nuvola-fleet/ledger/internal/base/instance"
 	"github.com/nuvola-fleet/ledger/internal/delivery"
-	"github.com/nuvola-fleet/ledger/internal/delivery/barrier"
-	"github.com/nuvola-fleet/ledger/internal/delivery/outbox"
 	"github.com/nuvola-fleet/ledger/internal/delivery/peer"
 	"github.com/nuvola-fleet/ledger/internal/delivery/turn"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
@@ -18,7 +14,7 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/partition/maintenance"
 	"github.com/nuvola-fleet/ledger/internal/partition/objects"
 	"github.com/nuvola-fleet/ledger/internal/partition/oracle"
-	"github.com/nuvola-fleet/ledger/internal/partition/queue"
+	"github.com/nuvola-fleet/ledger/internal/partition/writer"
 	"github.com/nuvola-fleet/ledger/internal/storeio"
 )
 
@@ -38,6 +34,7 @@ type Manager struct {
 	Directory   *directory.Directory
 	Objects     *objects.Store
 	Maintenance *maintenance.Service
+	Writers     *writer.Table
 	Oracle      *oracle.Oracle
 	// Peers is nil in store-only mode.
 	Peers *peer.Service
@@ -47,21 +44,14 @@ type Manager struct {
 	// this instance has written as its combiner or owner. It must not block.
 	OnHeadLoaded func(view *View, isCombiner bool)
 
-	// starvedHeads has the tree.HeadID of each head whose next revision turns combining on.
-	starvedHeads sync.Map
-
-	outboxes *outbox.Service
-	turns    *turn.Table
-	barriers *barrier.Table
+	turns *turn.Table
 
 	observed     observedClocks
-	deferred     deferredResolves
 	locations    background.SharedCalls[string, *View]
 	partialViews sharedPartialViews
 
 	heads   *cache.Heads
 	replies *cache.Replies
-	queues  *queue.Table
 }
 
 // NewManager returns a Manager for an open directory.
@@ -75,11 +65,14 @@ func NewManager(client *storeio.Client, dir *directory.Directory) *Manager {
 	m.heads.LendSpace(m.Objects.BorrowCacheSpace)
 	cache.FollowMemoryLimit(m.Tasks.GetContext(), m.Settings.CacheSize, m.GetCacheSize, m.setCacheBudget)
 	m.replies = cache.NewReplies(m.heads)
-	m.queues = queue.NewTable(client, routeHost{m})
-	m.barriers = barrier.NewTable(m.queues.WakeQueue)
 	m.turns = turn.NewTable(client.Settings.GetWallMicros, client.GetDelay)
 	m.Maintenance = maintenance.NewService(client, dir, m.heads, m.Objects, routeHost{m})
-	m.outboxes = outbox.NewService(client, dir.Names, routeHost{m})
+	m.Writers = writer.NewTable(writer.Dependencies{
+		Store: client, Names: dir.Names, Router: routeHost{m}, Heads: m.heads, Nodes: m.Objects, Maintenance: m.Maintenance, Turns: m.turns,
+		GetMaxWallMicros:     m.GetMaxWallMicros,
+		NoticeFinalStatus:    func(status head.Status) { m.OnFinalStatus(status) },
+		NoticeWrittenIntents: func(view *View) { m.noticeIntents(view, true) },
+	})
 	return m
 }
 
@@ -87,11 +80,10 @@ func NewManager(client *storeio.Client, dir *directory.Directory) *Manager {
 func (m *Manager) JoinPeers() {
 	if m.Settings.Peers != nil {
 		m.Peers = peer.NewService(m.Store, m.Directory.Names, routeHost{m}, m.Objects)
-		m.startFlushingResolves()
+		m.Writers.ServePeers(m.Peers)
 		m.Maintenance.ServePeers(m.Peers)
 		m.Peers.HandleMethod(peer.MethodPrefetchHead, "prefetch_head", m.servePrefetch)
 		m.Peers.ServeTurns(m.turns)
-		m.Peers.ServeBarriers(m.barriers)
 		m.Peers.Start()
 	}
 }
@@ -135,27 +127,23 @@ func (h routeHost) NoticeDecodedHead(decoded *head.Head) {
 
 func (h routeHost) NoticeFetchedLinks(view *View) { h.Directory.LearnStarts(view.Contents) }
 
-func (h routeHost) NoticeFetchedIntents(view *View) {
-	if h.OnHeadLoaded != nil {
-		h.OnHeadLoaded(view, false)
+func (h routeHost) NoticeFetchedIntents(view *View) { h.noticeIntents(view, false) }
+
+func (m *Manager) noticeIntents(view *View, isCombiner bool) {
+	if m.OnHeadLoaded != nil {
+		m.OnHeadLoaded(view, isCombiner)
 	}
 }
 
 func (h routeHost) NoticeCachedViewLocked(view *View) {
-	h.outboxes.NoticeHead(view)
-	h.queues.OfferView(view)
+	h.Writers.NoticeView(view)
 }
 
 func (h routeHost) NoticeCachedView(view *View) {
 	if h.Peers != nil {
 		h.Peers.NoticeRevision(view.Keys.Start)
 	}
-	if !view.IsActive() { // The head has no further PUT that could carry its deferred Resolves.
-		for _, p := range h.deferred.takeRequests(view.Keys.Start) {
-			h.RerouteResolve(view, p.Request)
-		}
-	}
 }
 
 // IsCombiner reports whether this instance writes hot heads for others.
-func (m *Manager) IsCombiner() bool { return m.outboxes.IsCombiner() }
+func (m *Manager) IsCombiner() bool { return m.Writers.Outboxes.IsCombiner() }

@@ -87,7 +87,7 @@ func (s *Submission) SendRequestAfter(view *View, predecessors ...*Submission) {
 	for _, predecessor := range predecessors {
 		batch = append(batch, predecessor.preparePending(view))
 	}
-	s.manager.queues.EnqueueRequests(view.Keys.Start, view, append(batch, s.preparePending(view))...)
+	s.manager.Writers.EnqueueRequests(view, append(batch, s.preparePending(view))...)
 }
 
 func (s *Submission) preparePending(view *View) *delivery.Pending {

@@ -8,7 +8,7 @@ import (
 
 	"github.com/nuvola-fleet/ledger/internal/base/background"
 	"github.com/nuvola-fleet/ledger/internal/base/telemetry"
-	"github.com/nuvola-fleet/ledger/internal/delivery/barrier"
+	"github.com/nuvola-fleet/ledger/internal/delivery"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
 	"github.com/nuvola-fleet/ledger/internal/overload"
@@ -111,7 +111,7 @@ func (q *cutSearch) placeOwnerBarriers(ctx context.Context) (bool, error) {
 		}
 		isPlaced, err := q.callOwners(ctx, len(targets), func(ctx context.Context, index int) (*partition.View, error) {
 			t := targets[index]
-			return peers.PlaceBarrier(ctx, t.start, barrier.Barrier{ID: b.id, Keys: limitRanges(t.keys), DelaysCommits: len(t.statusKeys) > 0, Timeout: b.getTimeout()})
+			return peers.PlaceBarrier(ctx, t.start, delivery.Barrier{ID: b.id, Keys: limitRanges(t.keys), DelaysCommits: len(t.statusKeys) > 0, Timeout: b.getTimeout()})
 		})
 		if !isPlaced {
 			return false, err

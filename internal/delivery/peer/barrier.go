@@ -6,7 +6,6 @@ import (
 
 	"github.com/nuvola-fleet/ledger/internal/base/telemetry"
 	"github.com/nuvola-fleet/ledger/internal/delivery"
-	"github.com/nuvola-fleet/ledger/internal/delivery/barrier"
 	"github.com/nuvola-fleet/ledger/internal/delivery/peer/mesh"
 	"github.com/nuvola-fleet/ledger/internal/format/codec"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
@@ -20,26 +19,14 @@ const (
 	methodReleaseBarriers
 )
 
-// ServeBarriers lets the readers of all members place barriers. It must precede Start.
-func (s *Service) ServeBarriers(barriers *barrier.Table) {
-	server := barrierServer{s, barriers}
-	s.handleHeadMethod(methodPlaceBarrier, "peer.place_barrier", compressReplies(server.servePlacement))
-	s.handleHeadMethod(methodReleaseBarriers, "peer.release_barriers", compressReplies(server.serveRelease))
-}
-
-type barrierServer struct {
-	*Service
-	barriers *barrier.Table
-}
-
 // CanPlaceBarrier reports whether the head at start has an owner.
 func (s *Service) CanPlaceBarrier(start string) bool {
 	_, hasOwner := s.Mesh.FindOwner(HashHead(start))
 	return hasOwner
 }
 
-// PlaceBarrier is barrier.Table.PlaceBarrier at the owner. It returns the last revision that the owner then knows, without a Sequence.
-func (s *Service) PlaceBarrier(ctx context.Context, start string, b barrier.Barrier) (*delivery.View, error) {
+// PlaceBarrier is Writers.PlaceBarrier at the owner. It returns the last revision that the owner then knows, without a Sequence.
+func (s *Service) PlaceBarrier(ctx context.Context, start string, b delivery.Barrier) (*delivery.View, error) {
 	var e codec.Encoder
 	e.PutString(start)
 	e.PutUint(b.ID)
@@ -49,15 +36,15 @@ func (s *Service) PlaceBarrier(ctx context.Context, start string, b barrier.Barr
 	return s.callForView(ctx, start, methodPlaceBarrier, e.Bytes)
 }
 
-func (s barrierServer) servePlacement(ctx context.Context, d *codec.Decoder, e *codec.Encoder) error {
+func (s *Service) servePlacement(ctx context.Context, d *codec.Decoder, e *codec.Encoder) error {
 	start := d.GetString()
-	b := barrier.Barrier{ID: d.GetUint(), Keys: keyrange.NewSet(codec.GetList(d, getKeys)...), DelaysCommits: d.GetBool()}
+	b := delivery.Barrier{ID: d.GetUint(), Keys: keyrange.NewSet(codec.GetList(d, getKeys)...), DelaysCommits: d.GetBool()}
 	b.Timeout = min(time.Duration(d.GetInt()), s.store.GetDelay(policy.MaxExclusiveDuration))
 	if err := d.FinishDecoding(); err != nil {
 		return err
 	}
 	s.Telemetry.CountEvent(telemetry.OwnerBarrier)
-	if err := s.barriers.PlaceBarrier(ctx, start, b); err != nil {
+	if err := s.writers.PlaceBarrier(ctx, start, b); err != nil {
 		return err
 	}
 	view, err := s.host.LoadStoredView(markRead(ctx), start, delivery.Freshness{})
@@ -83,7 +70,7 @@ func newBarrierExtent(start string, keys keyrange.Set) *head.Extent {
 	return &head.Extent{LargeIntentKeys: keys.GetSpan()}
 }
 
-// ReleaseBarriers is barrier.Table.ReleaseBarriers at the owner. The view is that of newBarrierExtent.
+// ReleaseBarriers is Writers.ReleaseBarriers at the owner. The view is that of newBarrierExtent.
 func (s *Service) ReleaseBarriers(ctx context.Context, start string, id uint64) (*delivery.View, error) {
 	var e codec.Encoder
 	e.PutString(start)
@@ -96,14 +83,14 @@ func (s *Service) ReleaseBarriers(ctx context.Context, start string, id uint64) 
 	return view, err
 }
 
-func (s barrierServer) serveRelease(ctx context.Context, d *codec.Decoder, e *codec.Encoder) error {
+func (s *Service) serveRelease(ctx context.Context, d *codec.Decoder, e *codec.Encoder) error {
 	start, id := d.GetString(), d.GetUint()
 	if err := d.FinishDecoding(); err != nil {
 		return err
 	}
 	s.Mesh.RecordRead(HashHead(start), HashHead(start))
-	freshness, extent := s.host.RequireFresh(), newBarrierExtent(start, s.barriers.GetKeys(start, id))
-	view, err := s.barriers.ReleaseBarriers(ctx, start, id, func() (*delivery.View, error) { return s.host.LoadStoredView(markRead(ctx), start, freshness) })
+	freshness, extent := s.host.RequireFresh(), newBarrierExtent(start, s.writers.GetBarrierKeys(start, id))
+	view, err := s.writers.ReleaseBarriers(ctx, start, id, func() (*delivery.View, error) { return s.host.LoadStoredView(markRead(ctx), start, freshness) })
 	if err != nil || isViewTooLarge(view.Contents, extent) {
 		return err
 	}

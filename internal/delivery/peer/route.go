@@ -12,15 +12,14 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/delivery/peer/mesh"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/overload"
-	"github.com/nuvola-fleet/ledger/internal/policy"
 )
 
-// route forwards the requests to a head that another member owns.
-type route struct {
-	service *Service
-	start   string
-	wake    chan struct{}
-	calls   map[*delivery.Pending]*call
+// Route forwards the requests to a head that another member owns. Only the goroutine of the head's writer calls it.
+type Route struct {
+	service     *Service
+	start       string
+	noticeReply func()
+	calls       map[*delivery.Pending]*call
 	// writes has the requests that this instance has begun to write as the owner.
 	writes map[*delivery.Pending]struct{}
 }
@@ -35,13 +34,15 @@ type call struct {
 	hasOtherCopy bool
 }
 
-// NewRoute returns the route to the head at start, whose queue waits on wake.
-func (s *Service) NewRoute(start string, wake chan struct{}) delivery.Route {
-	return &route{s, start, wake, map[*delivery.Pending]*call{}, map[*delivery.Pending]struct{}{}}
+// NewRoute returns the route to the head at start. It calls noticeReply at the end of each call.
+func (s *Service) NewRoute(start string, noticeReply func()) *Route {
+	return &Route{s, start, noticeReply, map[*delivery.Pending]*call{}, map[*delivery.Pending]struct{}{}}
 }
 
-func (r *route) DeliverRequests(ctx context.Context, view *delivery.View, requests []*delivery.Pending) (declined []*delivery.Pending, err error) {
-	s, isWaiting := r.service, false
+// ForwardRequests starts calls for new requests, and finishes those that have a reply. It returns those that this instance
+// has to deliver itself, and does not wait. view may be nil.
+func (r *Route) ForwardRequests(view *delivery.View, requests []*delivery.Pending) (declined []*delivery.Pending) {
+	s := r.service
 	owner, hasOwner := s.Mesh.FindOwner(HashHead(r.start))
 	// A PUT that this instance is about to send carries its Resolves. A blocked request would otherwise overtake them.
 	isWriting := owner == s.Mesh.GetSelf() && slices.ContainsFunc(requests, func(p *delivery.Pending) bool { return !p.IsDeferrable || p.IsForwarded })
@@ -58,21 +59,20 @@ func (r *route) DeliverRequests(ctx context.Context, view *delivery.View, reques
 			// posted request many times, and its own view settles those copies without a call.
 			declined = append(declined, p)
 		case isFormerOwner && c == nil && view != nil && view.Head != nil && view.Head.FindOutcome(p.Request).Code == head.CodeDone:
-			declined = append(declined, p) // The last PUT has applied it, and the next route reports that.
+			declined = append(declined, p) // The last PUT has applied it, and the writer reports that.
 		case p.IsForwarded && isFormerOwner && !p.IsDeferrable:
 			p.SetError(mesh.ErrUnavailable) // Its caller sends it to the new owner.
 		case c == nil && (p.IsForwarded && (!p.IsDeferrable || !hasOtherOwner) || !canCall || isWriting), isWriting && p.IsDeferrable:
 			declined = append(declined, p)
 		case c == nil:
-			r.calls[p], isWaiting = r.startCall(p), true
-		case !background.IsClosed(c.done):
-			isWaiting = true
+			r.calls[p] = r.startCall(p)
+		case !background.IsClosed(c.done): // The call is running.
 		case errors.Is(c.err, transport.ErrRefused) && !c.hasOtherCopy:
 			p.RetractCopy()
 			p.SetError(c.err)
 		case errors.Is(c.err, overload.ErrShed) && p.Request.Kind == head.KindCommit:
 			r.ReleaseRequest(p)
-			r.calls[p], isWaiting = r.startCall(p), true // It is in doubt now.
+			r.calls[p] = r.startCall(p) // It is in doubt now.
 		case errors.Is(c.err, overload.ErrShed) || errors.Is(c.err, context.DeadlineExceeded):
 			p.SetError(c.err)
 		case c.err != nil || c.result.Code == head.CodeUnsupported:
@@ -86,16 +86,13 @@ func (r *route) DeliverRequests(ctx context.Context, view *delivery.View, reques
 	if !hasOwner && slices.ContainsFunc(declined, func(p *delivery.Pending) bool { return !p.IsDeferrable }) {
 		return slices.DeleteFunc(slices.Clone(requests), func(p *delivery.Pending) bool {
 			return p.IsFinished || !p.IsDeferrable && !slices.Contains(declined, p)
-		}), nil
+		})
 	}
-	if isWaiting && len(declined) == 0 {
-		err = background.SleepUnless(ctx, policy.RoundTimeout, r.wake)
-	}
-	return declined, err
+	return declined
 }
 
 // setWriting reports the begin or the end of this instance's work on p to the mesh.
-func (r *route) setWriting(p *delivery.Pending, isWriting bool) {
+func (r *Route) setWriting(p *delivery.Pending, isWriting bool) {
 	if _, wasWriting := r.writes[p]; isWriting && !wasWriting {
 		r.writes[p] = struct{}{}
 		r.service.Mesh.BeginWrite(HashHead(r.start))
@@ -105,7 +102,7 @@ func (r *route) setWriting(p *delivery.Pending, isWriting bool) {
 	}
 }
 
-func (r *route) ReleaseRequest(p *delivery.Pending) {
+func (r *Route) ReleaseRequest(p *delivery.Pending) {
 	r.setWriting(p, false)
 	if c := r.calls[p]; c != nil {
 		c.cancel()
@@ -113,7 +110,7 @@ func (r *route) ReleaseRequest(p *delivery.Pending) {
 	}
 }
 
-func (r *route) startCall(p *delivery.Pending) *call {
+func (r *Route) startCall(p *delivery.Pending) *call {
 	s, hasOtherCopy := r.service, p.MayApply() || p.WasSent
 	ctx, cancel := p.NewContext(s.Tasks.GetContext())
 	p.AddCopy()
@@ -123,7 +120,7 @@ func (r *route) startCall(p *delivery.Pending) *call {
 	}
 	c := &call{cancel: cancel, done: make(chan struct{}), hasOtherCopy: hasOtherCopy}
 	s.Tasks.StartRequest(func() {
-		defer background.NotifyChannel(r.wake)
+		defer r.noticeReply()
 		defer close(c.done)
 		c.result, c.err = s.forwardRequest(ctx, forwarded)
 	})

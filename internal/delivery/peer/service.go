@@ -69,12 +69,6 @@ type Host interface {
 	ConfirmStoredView(ctx context.Context, start string, freshness delivery.Freshness, prefetch func(cached *delivery.View)) (*delivery.View, error)
 	// LoadPartialView returns a view of the head that owns the first key of extent.
 	LoadPartialView(ctx context.Context, extent head.Extent, freshness delivery.Freshness) (*delivery.View, error)
-	// EnqueueRequest adds p to the queue of view's head.
-	EnqueueRequest(view *delivery.View, p *delivery.Pending)
-	// DeferResolve keeps a Resolve for the next PUT of view's head.
-	DeferResolve(view *delivery.View, request *head.Request)
-	// HastenResolves returns the statuses in the deferred Resolves of intents, and queues those.
-	HastenResolves(view *delivery.View, intents []head.Intent) []head.Status
 	// NoticeReply reports a view from a peer, and the final statuses of some of its intents.
 	NoticeReply(view *delivery.View, statuses []head.Status)
 	// WaitForLayoutChange returns once the head with headHash is no longer reserved for a split or a merge, or ctx ends.
@@ -88,6 +82,7 @@ type Service struct {
 
 	store          *storeio.Client
 	host           Host
+	writers        Writers
 	nodes          Nodes
 	handlers       map[mesh.Method]mesh.Handler
 	revisions      *revisionCache
@@ -137,7 +132,6 @@ func NewService(store *storeio.Client, names storeio.Names, host Host, nodes Nod
 	s.Mesh.HandleMoves(s.prepareMove)
 	s.HandleMethod(methodAnnounceEdit, "peer.announce_edit", s.serveEdit)
 	s.handleHeadMethod(methodReadRevisionAge, "peer.read_revision_age", s.serveRevisionAge)
-	s.handleHeadMethod(methodSubmitRequest, "peer.submit_request", s.serveRequest)
 	s.handleHeadMethod(methodSubscribe, "peer.subscribe", s.serveSubscriptions)
 	s.HandleMethod(methodNotify, "peer.notify", s.serveNotification)
 	s.subscriber, s.notifier.slices = newSubscriber(), map[groupID]*watchedSlice{}

@@ -122,7 +122,7 @@ func (s *Service) applyRequest(ctx context.Context, view *delivery.View, f *forw
 	if f.isDeferrable {
 		result := delivery.Result{Outcome: view.Head.FindOutcome(f.request), View: view}
 		if result.Code == head.CodeNotApplied {
-			s.host.DeferResolve(view, f.request)
+			s.writers.DeferResolve(view, f.request)
 			result.Code = head.CodeDone
 		}
 		return result, nil
@@ -134,7 +134,7 @@ func (s *Service) applyRequest(ctx context.Context, view *delivery.View, f *forw
 	p.AddCopy()
 	p.Deadline, _ = ctx.Deadline()
 	p.Priority = overload.GetPriority(ctx)
-	if s.host.EnqueueRequest(view, p); f.extent != nil && f.extent.Count > 0 && !background.IsClosed(p.Done) {
+	if s.writers.EnqueueRequest(view, p); f.extent != nil && f.extent.Count > 0 && !background.IsClosed(p.Done) {
 		s.prefetchReply(ctx, s.revisions.retainStoredView(view), f.extent)
 	}
 	select {

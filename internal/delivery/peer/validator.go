@@ -64,7 +64,7 @@ func (s *Service) serveLoads(ctx context.Context, d *codec.Decoder, e *codec.Enc
 	if err != nil {
 		return err
 	}
-	s.host.HastenResolves(stored, stored.Intents) // The validator does not know their statuses, so each reader would look them up.
+	s.writers.FlushDeferredResolves(stored, stored.Intents) // The validator does not know their statuses, so each reader would look them up.
 	view := s.revisions.retainStoredView(stored)
 	for _, load := range loads {
 		s.recordLoad(&view.Slice, load)

@@ -97,7 +97,7 @@ func (s *Service) encodeViewHeader(e *codec.Encoder, view *servedView, extent *h
 // listFinalStatuses returns the statuses in the owner's deferred Resolves of intents.
 func (s *Service) listFinalStatuses(view *servedView, intents []head.Intent) (statuses []head.Status) {
 	if view.stored != nil {
-		return s.host.HastenResolves(view.stored, intents)
+		return s.writers.FlushDeferredResolves(view.stored, intents)
 	}
 	for index := range intents {
 		if found := slices.IndexFunc(view.finalStatuses, func(status head.Status) bool { return status.Attempt == intents[index].Attempt }); found >= 0 {

@@ -59,7 +59,7 @@ func (t *Table) recordDelayLocked(m *member) {
 // the turn of its transaction. view is a complete view of the head, or nil.
 func (t *Table) NoticeRequest(p *delivery.Pending, view *delivery.View) {
 	commit := p.Request
-	if commit.Kind != head.KindCommit {
+	if commit.Kind != head.KindCommit || !t.hasQueues.Load() {
 		return
 	}
 	t.mutex.Lock()

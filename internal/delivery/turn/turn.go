@@ -13,6 +13,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/nuvola-fleet/ledger/internal/base/background"
@@ -73,6 +74,9 @@ type Version struct {
 type Table struct {
 	getWallMicros func() uint64
 	getDelay      func(policy.Delay) time.Duration
+
+	// hasQueues mirrors len(queues) > 0, so that uncontended requests take no lock.
+	hasQueues atomic.Bool
 
 	mutex        sync.Mutex
 	queues       map[string]*keyQueue
@@ -192,6 +196,7 @@ func compareMembers(first, second *member) int {
 func (t *Table) openQueueLocked(key string) *keyQueue {
 	if t.queues[key] == nil {
 		t.queues[key] = &keyQueue{key: key}
+		t.hasQueues.Store(true)
 		t.scheduleRemoval(t.queues[key])
 	}
 	return t.queues[key]
@@ -212,6 +217,7 @@ func (t *Table) scheduleRemoval(q *keyQueue) {
 		}
 		if delete(t.queues, q.key); len(t.queues) == 0 {
 			clear(t.clockBounds)
+			t.hasQueues.Store(false)
 		}
 	})
 }
@@ -289,6 +295,9 @@ func (t *Table) CountWaiters(request *Request) (count int) {
 
 // HasRecentConflict reports whether a closure has recently lost key, or has followed another writer of it.
 func (t *Table) HasRecentConflict(key string) bool {
+	if !t.hasQueues.Load() {
+		return false
+	}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	return t.queues[key] != nil && t.isContendedLocked(t.queues[key])

@@ -45,15 +45,15 @@ func TestCommitsApplyInTurnOrderAtPredictedTimestamps(t *testing.T) {
 	runWithTable(t, func(f fixture) {
 		_, first := f.announceValue("first")
 		predicted, second := f.announceValue("second")
-		if f.NoticeRequest(second, f.view); len(f.orderRequests(f.view, []*delivery.Pending{second})) > 0 {
+		if f.NoticeRequest(second, f.view); len(f.OrderRequests(time.Now(), f.view, []*delivery.Pending{second})) > 0 {
 			t.Error("the second Commit has overtaken the first")
 		}
-		if f.NoticeRequest(first, f.view); len(f.orderRequests(f.view, []*delivery.Pending{second, first})) > 0 {
+		if f.NoticeRequest(first, f.view); len(f.OrderRequests(time.Now(), f.view, []*delivery.Pending{second, first})) > 0 {
 			t.Error("a Commit is due before its timestamp")
 		}
 		time.Sleep(announcedDelay)
 		other := delivery.NewPending(&head.Request{Kind: head.KindCommit})
-		due := f.orderRequests(f.view, []*delivery.Pending{other, second, first})
+		due := f.OrderRequests(time.Now(), f.view, []*delivery.Pending{other, second, first})
 		if !slices.Equal(due, []*delivery.Pending{first, second, other}) || predicted.Value != "first" || first.Request.MinTimestamp != predicted.Timestamp {
 			t.Errorf("due=%v predicted=%+v MinTimestamp=%d", due, predicted, first.Request.MinTimestamp)
 		}
@@ -86,7 +86,7 @@ func TestStaleCommitWaitsForNoAnnouncement(t *testing.T) {
 	runWithTable(t, func(f fixture) {
 		f.announceValue("first")
 		stale := delivery.NewPending(&head.Request{Kind: head.KindCommit, Reads: []head.Read{{}}, Writes: []head.Write{{Key: "key"}}})
-		if f.NoticeRequest(stale, f.view); len(f.orderRequests(f.view, []*delivery.Pending{stale})) == 0 {
+		if f.NoticeRequest(stale, f.view); len(f.OrderRequests(time.Now(), f.view, []*delivery.Pending{stale})) == 0 {
 			t.Error("the Commit waits")
 		}
 	})

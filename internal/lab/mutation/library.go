@@ -85,7 +85,7 @@ var libraryMutations = []Mutation{
 		{"internal/partition/sweep/reachability.go", `slices.ContainsFunc(owner.Intents, isTentative)`, `false && slices.ContainsFunc(owner.Intents, isTentative)`},
 	}},
 	{"reject-without-put-despite-copy", scenarios, "TestRejectedRequestDoesNotApplyFromOutboxLater", []Edit{
-		{"internal/delivery/direct/direct.go", `head.ReasonNone && !p.MayApply() &&`, `head.ReasonNone && !p.IsUnattended &&`},
+		{"internal/partition/writer/machine/batch.go", `head.ReasonNone && !p.MayApply() &&`, `head.ReasonNone && !p.IsUnattended &&`},
 	}},
 	{"reject-blocked-request-despite-copy", scenarios, "TestCommitBehindRangeDeletionDoesNotApplyAtOwnerLater", []Edit{
 		{"internal/txn/blocker.go", `!submission.MayApply() {`, `true {`},
@@ -100,10 +100,10 @@ var libraryMutations = []Mutation{
 		{"internal/delivery/peer/turns.go", `s.turns.CountWaiters(&request)) {`, `s.turns.CountWaiters(&request)) && false {`},
 	}},
 	{"reject-without-put-inside-batch", scenarios, "TestRejectionThatDependsOnUnstoredWriteIsNotReported", []Edit{
-		{"internal/delivery/direct/direct.go", `changed && len(applied) == 0 &&`, `changed &&`},
+		{"internal/partition/writer/machine/batch.go", `changed && len(applied) == 0 &&`, `changed &&`},
 	}},
 	{"reject-without-put-on-any-head", scenarios, "TestConditionIsNotRejectedOnHeadOlderThanReads", []Edit{
-		{"internal/delivery/direct/direct.go", `!outcome.Rejection.IsTransient() ||`, `true ||`},
+		{"internal/partition/writer/machine/batch.go", `!outcome.Rejection.IsTransient() ||`, `true ||`},
 	}},
 	{"early-commit-does-not-wait", scenarios, "TestEarlyCommitWaitsForItsPrewrite", []Edit{
 		{"internal/delivery/outbox/conditional.go", `participant.Head.FindResult(prerequisite.RequestID); result != nil`, `cmp.Or(participant.Head.FindResult(prerequisite.RequestID), &head.Result{}); true`},

@@ -39,7 +39,7 @@ var modelMutations = []Mutation{
 		{"internal/read/validate.go", `len(s.pins) == 0`, `s.isReadOnly || len(s.pins) == 0`},
 	}},
 	{"treat-412-as-loss", scenarios, "TestTimedOutFlipThen412WhereWriterWon", []Edit{
-		{"internal/delivery/direct/direct.go", `return current.Head.FindOutcome(p.Request).Code != head.CodeNotApplied`, `if p.Request.Kind == head.KindCommit && !p.MayApply() { p.SetOutcome(head.Outcome{Code: head.CodeWrongRange}, current); return true }; return current.Head.FindOutcome(p.Request).Code != head.CodeNotApplied`},
+		{"internal/partition/writer/machine/put.go", `return current.Head.FindOutcome(p.Request).Code != head.CodeNotApplied`, `if p.Request.Kind == head.KindCommit && !p.MayApply() { p.SetOutcome(head.Outcome{Code: head.CodeWrongRange}, current); return true }; return current.Head.FindOutcome(p.Request).Code != head.CodeNotApplied`},
 	}},
 	{"treat-timeout-as-loss", scenarios, "TestCleanupAfterUnknownOutcomeKeepsCommittedData", []Edit{
 		{"internal/txn/commit.go", `getStateAfterError(submission.MayApply())`, `getStateAfterError(false)`},

@@ -64,13 +64,13 @@ var ownerMutations = []Mutation{
 		{peerPackage + "/submit.go", `view.Revision < f.minRevision`, `false`},
 	}},
 	{"owner-bypass-is-behind-partial-view", scenarios, "TestRequestIsNotSettledByRevisionBeforeThatOfItsCaller", []Edit{
-		{"internal/partition/queue/settlement.go", `p.MinRevision > view.Revision`, `false`},
+		{"internal/partition/writer/machine/machine.go", `p.MinRevision > view.Revision`, `false`},
 	}},
 	{"owner-treats-deferred-intent-as-abandoned", scenarios, "TestDeferredResolveTakesNoPutOfItsOwn", []Edit{
 		{"internal/conflict/cleanup.go", `; isDeferred {`, `; isDeferred && false {`},
 	}},
 	{"owner-drops-deferred-resolves-on-close", scenarios, "TestDeferredIntentIsResolved", []Edit{
-		{"internal/partition/deferred.go", `return !isDraining && `, `return `},
+		{"internal/partition/writer/table.go", `t.flushResolvesOnClose()`, ``},
 	}},
 	{"owner-without-merge-function-fails-commit", scenarios, "TestCallerMergesIfOwnerLacksMergeFunction", []Edit{
 		{peerPackage + "/route.go", `c.result.Code == head.CodeUnsupported`, `c.result.Code == head.CodeUnsupported && false`},

@@ -3,7 +3,7 @@ package mutation
 const (
 	readPackage  = "internal/read"
 	evidenceFile = readPackage + "/evidence.go"
-	barrierFile  = "internal/delivery/barrier/barrier.go"
+	barrierFile  = "internal/partition/writer/machine/barriers.go"
 	cutModelTest = "TestEveryCutIsPrefixOfFlipOrder"
 )
 
@@ -44,18 +44,17 @@ var readMutations = []Mutation{
 		{evidenceFile, `instant.lower < minSequence`, `false`},
 	}},
 	{"release-trusts-refused-put", scenarios, "TestReleaseConfirmsNoSupersededRevision", []Edit{
-		{barrierFile, `if c.isAccepted {`, `if true {`},
+		{"internal/partition/writer/barriers.go", `if c.IsAccepted {`, `if true {`},
 	}},
 	{"release-trusts-earlier-put", scenarios, "TestReleaseIgnoresEarlierPut", []Edit{
-		{barrierFile, `confirmations, claimed []*confirmation`, `confirmations, claimed []*confirmation; base *delivery.View`},
-		{barrierFile, `}), append(s.confirmations, c)`, `}), nil; c.base, s.claimed = s.base, append(s.claimed, c)`},
-		{barrierFile, `if s.claimed, s.confirmations = s.confirmations, nil; len(s.claimed) > 0 {`, `if s.base = base; true {`},
+		{barrierFile, `m.confirmations = append(m.confirmations, c)`, `if m.batch != nil { c.Base, m.batch.confirmations = m.batch.Base, append(m.batch.confirmations, c) }`},
+		{"internal/partition/writer/revision.go", `if plan.NeedsAcceptance {`, `if true {`},
 	}},
 	{"cut-reads-frozen-head-of-owner", scenarios, "TestOwnerBarrierIgnoresFrozenHead", []Edit{
 		{"internal/read/barriers.go", ` || !view.IsActive()`, ``},
 	}},
 	{"barriers-delay-write-repeatedly", scenarios, "TestOverlappingBarriersDelayWriteOnce", []Edit{
-		{"internal/delivery/barrier/route.go", `case !wasDelayed && delay > 0:`, `case delay > 0:`},
+		{barrierFile, `case !wasDelayed && delay > 0:`, `case delay > 0:`},
 	}},
 	{"push-trusts-clock-below-append", scenarios, "TestSampledStatusObjectIsPushedPastAppend", []Edit{
 		{"internal/conflict/status.go", `source.Clock >= timestamp && `, ``},

@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"github.com/nuvola-fleet/ledger"
-	"github.com/nuvola-fleet/ledger/internal/delivery/barrier"
+	"github.com/nuvola-fleet/ledger/internal/delivery"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
 	"github.com/nuvola-fleet/ledger/internal/lab/scenario"
@@ -21,7 +21,7 @@ var barrierKeys = keyrange.Set{keyrange.ForPrefix(makeInternalKey("a/read/"))}
 
 func (m *member) placeOwnerBarrier(view *partition.View, id uint64) {
 	_, err := m.getResolver().Partitions.Peers.PlaceBarrier(m.t.Context(), view.Keys.Start,
-		barrier.Barrier{ID: id, Keys: barrierKeys, Timeout: barrierRoundTripCount * scenario.RoundTrip})
+		delivery.Barrier{ID: id, Keys: barrierKeys, Timeout: barrierRoundTripCount * scenario.RoundTrip})
 	requireNoError(m.t, err)
 }
 

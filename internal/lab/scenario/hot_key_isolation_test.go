@@ -7,7 +7,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/nuvola-fleet/ledger/internal/delivery/barrier"
+	"github.com/nuvola-fleet/ledger/internal/delivery"
 	"github.com/nuvola-fleet/ledger/internal/delivery/turn"
 	"github.com/nuvola-fleet/ledger/internal/lab/scenario"
 	"github.com/nuvola-fleet/ledger/internal/overload"
@@ -56,7 +56,7 @@ func TestCommitsThatWaitForOneKeyAreNoBacklog(t *testing.T) {
 		},
 		"barrier": func(c *cluster, caller *member) func() {
 			view := c.loadHead(key)
-			_, err := caller.getResolver().Partitions.Peers.PlaceBarrier(c.t.Context(), view.Keys.Start, barrier.Barrier{ID: 1, Keys: barrierKeys, Timeout: time.Second})
+			_, err := caller.getResolver().Partitions.Peers.PlaceBarrier(c.t.Context(), view.Keys.Start, delivery.Barrier{ID: 1, Keys: barrierKeys, Timeout: time.Second})
 			requireNoError(c.t, err)
 			return func() { caller.releaseOwnerBarrier(view, 1) }
 		},

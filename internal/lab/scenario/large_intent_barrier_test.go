@@ -4,14 +4,14 @@ import (
 	"testing"
 	"time"
 
-	"github.com/nuvola-fleet/ledger/internal/delivery/barrier"
+	"github.com/nuvola-fleet/ledger/internal/delivery"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
 	"github.com/nuvola-fleet/ledger/internal/partition"
 )
 
 // The intent writes none of barrierKeys. Without the views of a barrier, a read continues with rounds and stored barriers.
 func TestReleaseOfBarrierReturnsViewBesideLargeIntent(t *testing.T) {
-	for name, placed := range map[string]barrier.Barrier{
+	for name, placed := range map[string]delivery.Barrier{
 		"keys":             {Keys: barrierKeys},
 		"commits":          {DelaysCommits: true},
 		"keys and commits": {Keys: barrierKeys, DelaysCommits: true},

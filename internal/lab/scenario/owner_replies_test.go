@@ -14,9 +14,8 @@ func TestCombinerForwardsNoPostedRequest(t *testing.T) {
 		start := c.loadHead("b").Keys.Start
 		posted := delivery.NewPending(&head.Request{ID: 1, Kind: head.KindAdvanceClock, RoutingKey: start})
 		posted.IsUnattended = true
-		route := combiner.getResolver().Partitions.Peers.NewRoute(start, make(chan struct{}, 1))
-		declined, err := route.DeliverRequests(c.t.Context(), nil, []*delivery.Pending{posted})
-		requireErrorIs(c.t, err, nil)
+		route := combiner.getResolver().Partitions.Peers.NewRoute(start, func() {})
+		declined := route.ForwardRequests(nil, []*delivery.Pending{posted})
 		requireEqual(c.t, "count of declined requests", len(declined), 1)
 		requireEqual(c.t, "requests at the owner", owner.getCounter("owner:request"), 0)
 	})

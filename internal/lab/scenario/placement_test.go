@@ -73,17 +73,17 @@ func TestFormerOwnerReturnsQueuedRequestToItsCaller(t *testing.T) {
 	runScenario(t, threePartitions, func(c *cluster) {
 		owner, _ := c.openFleet(4).selectRoles("a")
 		start, self := c.loadHead("a").Keys.Start, owner.getMesh().GetSelf()
-		route, drained := owner.getResolver().Partitions.Peers.NewRoute(start, make(chan struct{}, 1)), make(chan error, 1)
+		route, drained := owner.getResolver().Partitions.Peers.NewRoute(start, func() {}), make(chan error, 1)
 		go func() { drained <- admin.DrainMember(c.t.Context(), c.operator.DB, fmt.Sprintf("%016x", self)) }()
 		for deadline := time.Now().Add(waitTimeout); ; {
 			queued := delivery.NewPending(&head.Request{Kind: head.KindCommit})
 			queued.IsForwarded, queued.EnqueuedAt = true, time.Now()
-			requireNoError(c.t, getError(route.DeliverRequests(c.t.Context(), nil, []*delivery.Pending{queued})))
+			route.ForwardRequests(nil, []*delivery.Pending{queued})
 			time.Sleep(scenario.RoundTrip)
 			synctest.Wait()
 			if ownerID, _ := owner.getMesh().FindOwner(peer.HashHead(start)); ownerID != self || time.Now().After(deadline) {
 				requireEqual(c.t, "IsHealthy", owner.getMesh().IsHealthy(), true)
-				requireNoError(c.t, getError(route.DeliverRequests(c.t.Context(), nil, []*delivery.Pending{queued})))
+				route.ForwardRequests(nil, []*delivery.Pending{queued})
 				requireErrorIs(c.t, queued.Err, mesh.ErrUnavailable)
 				break
 			}

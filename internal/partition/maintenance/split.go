@@ -16,7 +16,6 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
 	"github.com/nuvola-fleet/ledger/internal/format/tree"
-	"github.com/nuvola-fleet/ledger/internal/policy"
 	"github.com/nuvola-fleet/ledger/objectstore"
 )
 
@@ -164,10 +163,5 @@ func (s *Service) createOwnedHead(ctx context.Context, link head.Link) error {
 	return err
 }
 
-// WaitForReroutedRequests briefly delays the first PUT of a split's new head. The requests that have waited for
-// its creation arrive together, and all but the first would otherwise wait for another round trip.
-func (s *Service) WaitForReroutedRequests(ctx context.Context, start string) {
-	if s.unwritten.Remove(start) {
-		_ = background.SleepFor(ctx, s.store.GetDelay(policy.RerouteDelay)) // The queue checks ctx.
-	}
-}
+// TakeCreationMark reports whether this instance has created the head at start, and has had no request for it since.
+func (s *Service) TakeCreationMark(start string) bool { return s.unwritten.Remove(start) }

@@ -5,11 +5,12 @@ import (
 	"testing"
 	"time"
 
+	"go.opentelemetry.io/otel/trace"
+
 	"github.com/nuvola-fleet/ledger/internal/base/failure"
 	"github.com/nuvola-fleet/ledger/internal/base/transport"
 	"github.com/nuvola-fleet/ledger/internal/format/codec"
 	"github.com/nuvola-fleet/ledger/internal/lab/fuzztest"
-	"go.opentelemetry.io/otel/trace"
 )
 
 func FuzzDecodeMessage(f *testing.F) {

@@ -2,41 +2,22 @@ package turn
 
 import (
 	"cmp"
-	"context"
 	"slices"
 	"time"
 
-	"github.com/nuvola-fleet/ledger/internal/base/background"
 	"github.com/nuvola-fleet/ledger/internal/delivery"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/policy"
 )
 
-// route precedes the routes that write a head. It delays a member's Commit until those before it have arrived, and declines all other requests.
-type route struct {
-	table *Table
-	wake  chan struct{}
-}
-
-// NewRoute returns the route of a head whose queue waits on wake.
-func (t *Table) NewRoute(wake chan struct{}) delivery.Route { return route{t, wake} }
-
-func (route) ReleaseRequest(*delivery.Pending) {}
-
-func (r route) DeliverRequests(ctx context.Context, view *delivery.View, requests []*delivery.Pending) ([]*delivery.Pending, error) {
-	if requests = r.table.orderRequests(view, requests); len(requests) > 0 {
-		return requests, nil
-	}
-	return nil, background.SleepUnless(ctx, r.table.getDelay(policy.TurnRecheckInterval), r.wake)
-}
-
-// orderRequests returns the requests for the next PUT. The members' Commits come first, so that no other request raises the clock above their timestamps.
-func (t *Table) orderRequests(view *delivery.View, requests []*delivery.Pending) []*delivery.Pending {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	if len(t.queues) == 0 {
+// OrderRequests returns the requests for the next PUT. It delays a member's Commit until those before it have arrived.
+// The members' Commits come first, so that no other request raises the clock above their timestamps.
+func (t *Table) OrderRequests(now time.Time, view *delivery.View, requests []*delivery.Pending) []*delivery.Pending {
+	if !t.hasQueues.Load() {
 		return requests
 	}
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
 	var commits, resolves, others []*delivery.Pending
 	var maxOtherTimestamp uint64
 	for _, p := range requests {
@@ -52,7 +33,7 @@ func (t *Table) orderRequests(view *delivery.View, requests []*delivery.Pending)
 			}
 		}
 	}
-	commits, clock := t.selectDueCommitsLocked(commits, view.Clock, maxOtherTimestamp)
+	commits, clock := t.selectDueCommitsLocked(now, commits, view.Clock, maxOtherTimestamp)
 	t.clockBounds[view.Keys.Start] = max(clock, maxOtherTimestamp) + uint64(len(others))
 	return slices.Concat(resolves, commits, others)
 }
@@ -64,7 +45,7 @@ func (t *Table) blocksMembersLocked(in *head.Intent) bool {
 
 // selectDueCommitsLocked returns those of commits that may apply now, in order, and the clock after them. A pinned
 // timestamp waits until the wall clock or another request reaches it, since all later commits of the head would wait for it.
-func (t *Table) selectDueCommitsLocked(commits []*delivery.Pending, clock, maxOtherTimestamp uint64) (due []*delivery.Pending, _ uint64) {
+func (t *Table) selectDueCommitsLocked(now time.Time, commits []*delivery.Pending, clock, maxOtherTimestamp uint64) (due []*delivery.Pending, _ uint64) {
 	slices.SortStableFunc(commits, func(first, second *delivery.Pending) int {
 		return cmp.Compare(t.members[first.Request.Owner.ID].sequence, t.members[second.Request.Owner.ID].sequence)
 	})
@@ -82,9 +63,9 @@ func (t *Table) selectDueCommitsLocked(commits []*delivery.Pending, clock, maxOt
 	}
 	for _, p := range commits {
 		m := t.members[p.Request.Owner.ID]
-		isEarly := !m.hasEnded() && (hasPredecessor(m) || time.Now().Before(m.dueAt) && m.timestamp > maxOtherTimestamp)
-		if isEarly && time.Since(p.EnqueuedAt) < t.getDelay(2*policy.MaxExclusiveDuration) {
-			p.HasWaitedForKeys.Store(true)
+		isEarly := !m.hasEnded() && (hasPredecessor(m) || now.Before(m.dueAt) && m.timestamp > maxOtherTimestamp)
+		if isEarly && now.Sub(p.EnqueuedAt) < t.getDelay(2*policy.MaxExclusiveDuration) {
+			p.HasWaitedForKeys = true
 			continue
 		}
 		if !m.hasEnded() && m.commit != nil {

@@ -1,0 +1,91 @@
+package machine
+
+import (
+	"slices"
+	"time"
+
+	"github.com/nuvola-fleet/ledger/internal/base/background"
+	"github.com/nuvola-fleet/ledger/internal/delivery"
+	"github.com/nuvola-fleet/ledger/internal/format/head"
+	"github.com/nuvola-fleet/ledger/internal/overload"
+	"github.com/nuvola-fleet/ledger/internal/policy"
+)
+
+// maxQueuedCount bounds the requests that wait in one instance.
+const maxQueuedCount = 16384
+
+// EnqueueRequests queues the deferred Resolves, and then requests. view is the submitter's, and may be partial.
+func (m *Machine) EnqueueRequests(now time.Time, view *delivery.View, requests ...*delivery.Pending) {
+	if requests = append(m.takeDeferredResolves(), requests...); len(requests) == 0 {
+		return
+	}
+	if len(m.queue) == 0 {
+		m.beginBusyPeriod(now)
+	}
+	if view != nil && !view.IsPartial() {
+		m.view = delivery.SelectLaterView(m.view, view)
+	}
+	for _, p := range requests {
+		m.admitRequest(now, view, p)
+	}
+	m.hasNewInput = true
+}
+
+func (m *Machine) beginBusyPeriod(now time.Time) {
+	m.view, m.group.answeredAt = m.env.Host.GetCachedView(m.start), now
+	// The requests that have waited for a split's new head arrive together. All but the first would otherwise miss its first PUT.
+	if m.env.Host.TakeCreationMark(m.start) {
+		m.wait = wait{waitForRerouting, now.Add(m.env.getDelay(policy.RerouteDelay))}
+	}
+}
+
+// admitRequest queues p or refuses it. It refuses only writes, so that every transaction can end.
+func (m *Machine) admitRequest(now time.Time, view *delivery.View, p *delivery.Pending) {
+	switch isWrite, inject := len(p.Request.Writes) > 0, m.env.Settings.InjectBacklog; {
+	case isWrite && m.env.queuedCount.Load() >= maxQueuedCount:
+		p.SetOutcome(head.Outcome{Code: head.CodeOverloaded}, view)
+	case isWrite && (m.isBehindBacklog(now, p) || inject != nil && p.IsForwarded && inject()):
+		p.SetError(overload.ErrBacklog)
+	default:
+		m.queue = append(m.queue, p)
+		m.env.queuedCount.Add(1)
+		m.env.Turns.NoticeRequest(p, m.view)
+	}
+}
+
+// isBehindBacklog reports whether the new write p would wait too long behind the queue.
+func (m *Machine) isBehindBacklog(now time.Time, p *delivery.Pending) bool {
+	if p.Deadline.IsZero() || p.Priority >= overload.PriorityMaintenance || p.MayApply() && !p.IsForwarded {
+		return false
+	}
+	// Refusals of other kinds already answer the waits for an owner or a combiner, and those for this instance's CPU.
+	for _, median := range m.queue[len(m.queue)/2:] {
+		if median.HasTurn || median.HasWaitedForKeys {
+			continue // It waits for its keys, and not for the head.
+		}
+		return (median.IsForwarded || m.usesStore && m.env.HasPeers) &&
+			overload.IsBacklogTooLong(len(m.queue), now.Sub(median.EnqueuedAt)-overload.GetLagTime(m.env.GetLag()), m.env.Timing.GetRoundTrip(), p.Deadline.Sub(now))
+	}
+	return false
+}
+
+// removeEndedRequests removes the requests that are finished or that nobody waits for any more.
+func (m *Machine) removeEndedRequests(now time.Time) {
+	var ended []*delivery.Pending
+	m.queue = slices.DeleteFunc(m.queue, func(p *delivery.Pending) bool {
+		hasExpired := p.IsUnattended && now.Sub(p.EnqueuedAt) > m.env.getDelay(policy.UnattendedRequestTimeout)
+		if !p.IsFinished && !background.IsClosed(p.Cancelled) && !hasExpired {
+			return false
+		}
+		if p.IsDeferrable && p.IsForwarded && p.Result.Code == head.CodeWrongRange { // Its sender has been answered already.
+			m.effects = append(m.effects, RerouteResolve{p.Result.View, p.Request})
+		}
+		delete(m.states, p)
+		ended = append(ended, p)
+		return true
+	})
+	if len(ended) > 0 {
+		m.env.queuedCount.Add(-int64(len(ended)))
+		m.effects = append(m.effects, ReleaseRequests{ended})
+	}
+}
