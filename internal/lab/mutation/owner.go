@@ -67,7 +67,7 @@ var ownerMutations = []Mutation{
 		{"internal/partition/writer/machine/machine.go", `p.MinRevision > view.Revision`, `false`},
 	}},
 	{"owner-treats-deferred-intent-as-abandoned", scenarios, "TestDeferredResolveTakesNoPutOfItsOwn", []Edit{
-		{"internal/conflict/cleanup.go", `; isDeferred {`, `; isDeferred && false {`},
+		{"internal/conflict/cleanup.go", `slices.Contains(deferred, owner.Attempt)`, `slices.Contains(deferred, owner.Attempt) && false`},
 	}},
 	{"owner-drops-deferred-resolves-on-close", scenarios, "TestDeferredIntentIsResolved", []Edit{
 		{"internal/partition/writer/table.go", `t.flushResolvesOnClose()`, ``},
