@@ -170,7 +170,9 @@ func TestActivityFindsThrottledInstance(t *testing.T) {
 func TestActivityListsOwnerWithoutReportAsSilent(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := startObservedFleet(t, true)
-		f.instances[0].SetClockOffset(-10 * time.Minute) // It ignores the viewer, and stays in the roster.
+		synctest.Wait()
+		// With a wrong clock that bypasses all corrections, it ignores the viewer, and stays in the roster.
+		engine.UnwrapHandle(f.instances[0].DB).GetResolver().Settings.GetWallTime = func() time.Time { return time.Now().Add(-10 * time.Minute) }
 		for _, index := range []int{1, 2} {
 			if err := admin.DrainMember(t.Context(), f.instances[index].DB, f.getAddress(index)); err != nil {
 				t.Fatal(err)

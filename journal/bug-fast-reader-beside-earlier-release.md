@@ -1,5 +1,7 @@
 # A reader's fast clock breaks snapshots of an earlier release's commits
 
+**Ended** in version 0.5, beside which no release that ignores the oracle may run. The two waits and their tests are deleted.
+
 **Status.** Fixed for a single reader whose lead the store's time shows. Otherwise open until every writer is upgraded.
 
 **Found by** an independent model-run test of snapshots, on real processes.

@@ -14,8 +14,7 @@
 reached that with 130 range erasures in the neighbour. The reason was obsolete, because only erasures are joined now. But the limit also keeps successive merges
 from adding a floor each: without it, 1,000 merges left 1,000 floors. So it stays, and no longer counts erasures. It does not reduce the floors that both heads already have.
 
-**Still open.** A merge that would leave over 128 floors other than erasures restricts nothing (`TestMergeKeepsFloorFromNeighborWithManyPolicies`, expected to fail). Nor does one by an earlier release.
-[A pass after the merge](bug-pass-after-merge-ends-reader.md) and [an import](bug-import-spreads-trimmed-floor.md) spread a floor too.
+**Third fix.** A merge that would leave over 128 floors restricts nothing. A feed now [keeps its idle positions above all floors](bug-pass-after-merge-ends-reader.md) (`TestMergeKeepsFloorFromNeighborWithManyPolicies`).
 
 **Cost.** More floors in a merged head, until later passes cover them. An export with history has their bounds, and thus a former start key. The format is unchanged.
 

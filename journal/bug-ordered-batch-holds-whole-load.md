@@ -1,6 +1,6 @@
 # An ordered feed held a whole direct load in memory
 
-**Status.** Partly fixed.
+**Status.** Fixed for loads by version 0.5.
 
 **Found by** an independent model-run test of the fix that keeps small transactions whole. No release has the fault.
 
@@ -13,9 +13,8 @@ so it cannot stand between transactions whose keys alternate without growing wit
 If the timestamp is at most 1 ms after that record's time, its changes span batches in key order.
 A limit for every timestamp was rejected, because three concurrent commits of 7 MiB can share one and must stay whole.
 
-**Still open.** The feed takes loaded versions with later timestamps for commits. That concerns explicit timestamps after the start of the load,
-and a `LoadPlan` of the second release, which gave each partition its own time. No record says which is the last loaded timestamp.
-`TestOrderedFeedDividesLoadAfterLoadTime` is the expected failure.
+**Second fix.** Loaded versions with later timestamps still counted as commits. A load now stores its highest timestamp, for one GET per partition (`TestOrderedFeedDividesLoadAfterLoadTime`).
+A database that an earlier version loaded keeps the first rule. `SplitsTransactions` bounds its batches.
 
 **Failed attempt.** Dividing every timestamp above 20 MiB in a database that a load has created. The expected failure and all other feed tests then pass. But concurrent commits that share a timestamp
 in a loaded or restored database could be split across batches, which is a wrong answer instead of a large batch. It was discarded.

@@ -1,6 +1,6 @@
 # A retention pass after a merge ends a feed or page cursor that has missed nothing
 
-**Open. Found by** an independent model-run test of merges. The third release (fa7faaa) has it too.
+**Found by** an independent model-run test of merges. The third release (fa7faaa) has it too.
 
 **Symptom.** A reader's idle partition merges, and a pass trims the neighbour's keys before the reader continues. It gets `ErrHistoryUnavailable`,
 although none of its keys has lost a version. With a `HistoryAge` of 200 s, that ended a running feed after a pause of 185 s, and a page cursor after about 142 s. It ended a stopped feed's cursor too.
@@ -15,4 +15,9 @@ With the span of the removed versions alone, and a second floor for commit recor
 its range was erased (`TestRangeErasureLeavesNoTrimmedKeyInMergedHead`). The span also covers idle keys between two trimmed ones.
 A floor that is too narrow gives wrong answers, where the present one only refuses.
 
-**Test.** `TestPassAfterMergeKeepsFeedOfUntrimmedKeys` is expected to fail.
+**Fix.** Floors stay coarse, and cursors stay young. Under a policy, a feed advances its idle heads to the last multiple of an eighth of the retained history, so all feeds share those PUTs.
+The first page of a listing does the same in an instance that declares the policy. A position that is older than `HistoryAge` is still refused.
+
+**Limit.** A feed reads the policies once a minute. A merge and the first pass of a new policy within that minute can still end it.
+
+**Tests.** `TestPassAfterMergeKeepsFeedOfUntrimmedKeys` and `TestPassAfterMergeKeepsPageCursorOfUntrimmedKeys`.

@@ -27,3 +27,5 @@ right, the commits of that period expire later than necessary, by the offset.
 
 **Limits.** If the instance's clock and the store's are slow by the same amount, nothing shows it. Each object keeps the last 1,024 periods
 of disagreement. The writer and the instance that applies retention both need this release.
+
+**Equally slow clocks.** A member now uses [the fleet's time](fleet-time.md) (`TestMemberAsSlowAsStoreClockExpiresNothingEarly`). A store-only instance sees exactly what it would have seen at that earlier time, so the guarantees state the assumption.

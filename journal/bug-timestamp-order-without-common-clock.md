@@ -1,6 +1,8 @@
 # Timestamp order needs a common clock
 
-**Open.** Without a steady store clock no fix is possible while independent commits stay independent. With one, an attempt has failed. It is the remainder of [the clock offset bug](bug-clock-offset-shows-two-claims.md), which an
+**Ended** by [measured and stored offsets](fleet-time.md). For store-only instances the bound is a stated assumption. The rest describes version 0.4.
+
+Without a steady store clock no fix is possible while independent commits stay independent. With one, an attempt has failed. It is the remainder of [the clock offset bug](bug-clock-offset-shows-two-claims.md), which an
 independent model-run test found.
 
 **Symptom.** `AsOf` a chosen timestamp, or an ordered feed, shows a commit B without a commit A that was acknowledged before B began. The two are from
@@ -38,5 +40,5 @@ from a wrong one. It must either wait out the width, which fails short calls, or
 
 **Avoid it** by synchronizing the clocks. A transaction that reads a key that A wrote always sorts after A.
 
-**Test.** `TestFeedsAndAsOfHaveOneClaimAtClockOffset` is an expected failure, with and without the store's time. `TestFirstCommitDoesNotWaitForStoreTime` and
+**Test.** `TestFeedsAndAsOfHaveOneClaimAtClockOffset` passes with a stored maximum offset, with and without the store's time. `TestFirstCommitDoesNotWaitForStoreTime` and
 `TestAsOfWallTimeHasShortCallBesideWrongStoreClock` fail with the attempt.

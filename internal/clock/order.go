@@ -17,6 +17,8 @@ import (
 const (
 	// MaxLead is the longest time that a read waits for a timestamp to pass, and a commit for a wall clock that is ahead.
 	MaxLead = 2 * time.Second
+	// maxCommitLead is the longest wait for a timestamp that is ahead of all wall clocks. An import can leave one further ahead.
+	maxCommitLead = 10 * time.Second
 	// MaxOffsetLimit is the highest maximum offset that a database can store.
 	MaxOffsetLimit = 10 * time.Second
 	// offsetBitCount is the count of bits that MaxOffsetLimit has in microseconds.
@@ -62,13 +64,13 @@ func (c *Clock) WaitUntilPassed(ctx context.Context, timestamp, maxWallMicros ui
 		return time.UnixMicro(int64(timestamp)).Sub(time.UnixMicro(int64(micros)))
 	}
 	ownLead, lead := getLead(c.environment.Settings.GetWallMicros()), max(getLead(maxWallMicros), 0)
-	if ownLead > MaxLead+margin {
+	if wallLead := ownLead - lead; wallLead > MaxLead+margin || lead > maxCommitLead {
 		return nil // The database is ahead of the real time. It stays writable.
 	}
 	if lead == 0 && ownLead != 0 && min(ownLead+margin, margin) <= 0 {
 		return nil
 	}
-	return background.SleepFor(ctx, max(min(lead, MaxLead), min(ownLead, lead)+margin)+time.Microsecond)
+	return background.SleepFor(ctx, max(lead, min(ownLead, lead)+margin)+time.Microsecond)
 }
 
 // sleepIfPositive ignores the end of ctx if there is nothing to wait for.

@@ -9,15 +9,15 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/base/atomicmax"
 	"github.com/nuvola-fleet/ledger/internal/base/background"
 	"github.com/nuvola-fleet/ledger/internal/base/failure"
+	"github.com/nuvola-fleet/ledger/internal/clock"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
 	"github.com/nuvola-fleet/ledger/internal/partition/directory"
 	"github.com/nuvola-fleet/ledger/internal/policy"
 )
 
-// MaxClockLead is the longest time, in microseconds, that a commit or a read waits for
-// a timestamp to pass. Only a wrong wall clock puts a head's clock further ahead.
-const MaxClockLead = uint64(2 * time.Second / time.Microsecond)
+// MaxClockLead is clock.MaxLead in microseconds.
+const MaxClockLead = uint64(clock.MaxLead / time.Microsecond)
 
 // errTimestampReached ends the search of WaitUntilReached.
 var errTimestampReached = errors.New("a head has reached the timestamp")
@@ -77,14 +77,7 @@ func (m *Manager) isTimestampReached(timestamp uint64) bool {
 	return timestamp <= reached
 }
 
-// AcceptTimestamp keeps WaitUntilReached from refusing a timestamp of the oracle, which no head may have reached yet.
-func (m *Manager) AcceptTimestamp(timestamp uint64) {
-	if timestamp > m.Settings.GetWallMicros()+MaxClockLead {
-		m.observed.clock.RaiseValue(timestamp)
-	}
-}
-
-// RecordReachedTimestamp keeps WaitUntilReached from refusing a reading of the wall clock after that has stepped back.
+// RecordReachedTimestamp keeps WaitUntilReached from refusing a timestamp that the instance has selected, after its wall clock has stepped back.
 func (m *Manager) RecordReachedTimestamp(timestamp uint64) { m.observed.clock.RaiseValue(timestamp) }
 
 // WaitForOracleFloor returns once a wall clock has reached floor, unless that is more than MaxClockLead ahead. No commit above

@@ -58,7 +58,7 @@ func (r Reader) SelectPresent(ctx context.Context, keys keyrange.Set, minTimesta
 		}
 		selected, err := r.runOracleRound(ctx, keys, timestamp, options)
 		if err == nil {
-			r.Partitions.AcceptTimestamp(selected)
+			r.Partitions.RecordReachedTimestamp(selected)
 			return selected, r.Partitions.VisitCachedHeads(ctx, keys, func(ctx context.Context, view *partition.View, part keyrange.Set) (*partition.View, error) {
 				return r.Partitions.AdvanceClock(ctx, view, part[0].Start, selected)
 			})

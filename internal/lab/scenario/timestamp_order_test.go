@@ -4,10 +4,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/nuvola-fleet/ledger"
+	"github.com/nuvola-fleet/ledger/internal/base/config"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/lab/scenario"
 )
@@ -160,4 +163,42 @@ func TestReservationIsRenewedOnlyWhileItsHeadIsRead(t *testing.T) {
 			requireEqual(c.t, "isRenewed", c.loadHead("c").Clock > uint64(getTimestampAfter(0)), isRenewed)
 		}
 	})
+}
+
+func TestCommitWaitsForLongLeadThatNoWallClockHasCaused(t *testing.T) {
+	runScenario(t, threePartitions, func(c *cluster) {
+		c.operator.commitValues("c=old")
+		c.editHead("c", func(h *head.Head) { h.Clock = uint64(getTimestampAfter(3 * time.Second)) })
+		c.operator.requireLaterCommitAbove(c.openInstance().startTransaction(putValues("c=new")).requireCommit())
+	})
+}
+
+// The reader's wall clock steps back by an hour after each count of readings in turn.
+func TestSnapshotOpensDespiteBackwardClockStepAtAnyPoint(t *testing.T) {
+	for readingCount, hasStepped := int64(1), true; hasStepped && !t.Failed(); readingCount++ {
+		runScenario(t, threePartitions, func(c *cluster) {
+			var remainingCount atomic.Int64
+			remainingCount.Store(math.MaxInt64)
+			reader := c.openInstance(func(settings *config.Config) {
+				settings.GetWallTime = func() time.Time {
+					if remainingCount.Add(-1) < 0 {
+						return time.Now().Add(-time.Hour)
+					}
+					return time.Now()
+				}
+			})
+			c.operator.commitValues("a=1")
+			advancing, opened := reader.SuspendRequests(matchPut), make(chan error)
+			go func() {
+				_, err := reader.OpenSnapshot(c.t.Context())
+				opened <- err
+			}()
+			time.Sleep(3 * scenario.RoundTrip)
+			c.operator.commitValues("a=2") // The snapshot now needs the oracle.
+			remainingCount.Store(readingCount)
+			advancing.ReleaseRequests()
+			requireNoError(c.t, <-opened)
+			hasStepped = remainingCount.Load() < 0
+		})
+	}
 }

@@ -76,7 +76,7 @@ func (s *simulation) startProcessLocked(instanceIndex int, options ...ledger.Opt
 		seed: r.Uint64(), meanLatency: r.DrawDuration(s.faults.minLatency, maxLatency), random: r,
 		opened: make(chan struct{}), callCounts: map[uint32]uint64{}, slowObjectEnds: map[string]time.Time{},
 	}
-	p.clockOffset.Store(int64(s.faults.drawClockOffset(r)))
+	p.clockOffset.Store(int64(p.drawClockOffset(r)))
 	p.lifetime, p.kill = context.WithCancel(context.Background())
 	if instanceIndex < len(s.processes)-1 && s.fleet.IsPeer(instanceIndex) {
 		p.node = s.network.AddNode()
@@ -201,6 +201,8 @@ func (s *simulation) ExecuteRequest(instanceIndex int, request *checker.Request)
 	response.ClockID, response.StartDelay = 1+p.number, startDelay
 	if s.faults.maxClockOffset == 0 {
 		response.ClockID, response.WallTime = 1, uint64(time.Now().UnixMicro())
+	} else if s.hasMaxClockOffset || s.hasOneWrongClock {
+		response.ClockID = 1
 	}
 	s.traceEvent("%v ends request %d: %s %s", p, request.ID, response.Status, response.Error)
 	return response

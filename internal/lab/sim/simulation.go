@@ -54,7 +54,8 @@ const ruleTreeDepth checker.Rule = "tree-depth"
 const (
 	streamSetup = iota
 	streamProcess
-	streamPeers = 1 << 31
+	streamPeers  = 1 << 31
+	streamClocks = streamPeers - 1
 )
 
 // Result is the outcome of one seed.
@@ -81,6 +82,8 @@ type simulation struct {
 	instanceCount int
 	// hasStoreClockFaults makes the store report its time, and keeps the instances' clocks right.
 	hasStoreClockFaults bool
+	// Each of these promises timestamp order across instances: a stored bound of the offsets, or members of which only the first has clock steps.
+	hasMaxClockOffset, hasOneWrongClock bool
 	// outboxRejectionRate is per PUT of an outbox or an inbox. See planRouteFaultLocked.
 	outboxRejectionRate float64
 	// options follow the settings that the seed selects.
@@ -148,13 +151,14 @@ func (s *simulation) runPhases(runClients func(), readFinalState func(reader *pr
 
 	// Otherwise the instances race to create a database of one partition.
 	if r.DrawBool(0.8) {
-		if err := workload.CreateDatabase(context.Background(), s.store, s.seed, s.profile.DrawBoundaries(r)); err != nil {
+		if err := cmp.Or(workload.CreateDatabase(context.Background(), s.store, s.seed, s.profile.DrawBoundaries(r)), s.storeMaxClockOffset(context.Background())); err != nil {
 			s.violations = append(s.violations, checker.Violation{Rule: checker.RuleError, Message: "creation of the database: " + err.Error()})
 		}
 	}
 
 	// Otherwise the instances open and join during the faults and the load.
 	isJoinedFirst := s.fleet != workload.FleetStoreOnly && peerRandom.DrawBool(0.8)
+	s.hasOneWrongClock = s.fleet == workload.FleetPeers && isJoinedFirst && !s.hasMaxClockOffset && workload.NewRandom(s.seed, streamClocks).DrawBool(0.5)
 	s.mutex.Lock()
 	s.processes = make([]*process, instanceCount+1)
 	for instanceIndex := range instanceCount {

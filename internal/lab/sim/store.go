@@ -196,7 +196,7 @@ func (p *process) injectProcessFault(r workload.Random, name string) {
 	case s.drawFaultLocked(r, faults.slowObjectRate/2, "slow_object"):
 		p.slowObjectEnds[name] = now.Add(min(faults.drawDelay(r), replyTimeout))
 	case s.drawFaultLocked(r, faults.clockJumpRate/2, "clock_jump"):
-		p.clockOffset.Store(int64(faults.drawClockOffset(r)))
+		p.clockOffset.Store(int64(p.drawClockOffset(r)))
 	case s.drawFaultLocked(r, faults.killRate/2, "kill"):
 		s.replaceProcessLocked(p)
 	case p.node != nil:

@@ -1,0 +1,23 @@
+# Feed batches that fit a transaction, and backlogs with idle periods
+
+## Count
+
+A batch of 4 MiB had 6,000 small changes, and a transaction writes at most 4,096 keys. The exactly-once consumer therefore failed at the same cursor for ever.
+A batch now has 250 changes, which leaves 16 keys for each, and 4 MiB at any cache size. An ordered batch ends before the transaction that would exceed the count.
+One larger transaction stays whole, because consumers rely on that. `SplitsTransactions` gives that up instead of the bound. Loaded versions without a transaction ID always span batches.
+
+## Feeds that did not finish in the simulation
+
+Four of seven failed seeds replayed (116163, 118568, 125126 and 200867 at 94799d98). The guess was a stall, but all four were advancing. After each transaction that overflowed
+the buffer, the next range of timestamps was 100 ms long and then doubled, so an idle period of minutes took 10 to 12 rounds over all heads.
+
+| Option | Verdict |
+| --- | --- |
+| Return to an unlimited range | Not built. Every round would read the whole backlog |
+| Grow a sparse range 16 times | With samples of only the buffered changes, 8 daily bursts still took 44 empty batches |
+| **Also sample the timestamps of all dropped changes, and jump to the next** | Chosen. `TestOrderedFeedSkipsIdleTimeBetweenBursts` allows 16 |
+
+## Appends beside a large transaction
+
+The changes of a transaction above 9 MiB precede the others of their timestamp. Its append could so overtake a lower key of the same stream.
+Such an append now waits for the batch that completes the timestamp (`TestAppendsStayInOrderBesideLargeTransaction`).
