@@ -92,7 +92,8 @@ func (r KeyRange) importRange() (keyrange.Range, error) {
 }
 
 // Query selects the keys that have Prefix, are in [Start, End) and follow After
-// in scan order. Empty fields do not restrict it.
+// in scan order. Empty fields do not restrict it. Start, End and After are whole
+// keys: one that does not start with Prefix gives ErrInvalidArgument.
 type Query struct {
 	Prefix, Start, End string
 	// After is the last key of the previous page, for paging without a cursor.
@@ -161,7 +162,13 @@ func (q Query) getScan() (read.Scan, error) {
 	if size := max(len(q.Prefix), len(q.Start), len(q.End), len(q.After)); size > MaxKeySize+1 {
 		return read.Scan{}, fmt.Errorf("%w: a bound of the query has %d bytes, the limit is %d", ErrTooLarge, size, MaxKeySize+1)
 	}
-	keys := keyrange.ForPrefix(keyrange.UserNamespace + q.Prefix).IntersectRange(keyrange.Range{Start: keyrange.UserNamespace + q.Start})
+	keys := keyrange.ForPrefix(keyrange.UserNamespace + q.Prefix)
+	for _, bound := range [...]struct{ name, key string }{{"Start", q.Start}, {"End", q.End}, {"After", q.After}} {
+		if bound.key != "" && !strings.HasPrefix(bound.key, q.Prefix) && (bound.name != "End" || keyrange.UserNamespace+bound.key != keys.End) {
+			return read.Scan{}, fmt.Errorf("%w: %s %q is outside Prefix %q; a bound includes the prefix, as in %q", ErrInvalidArgument, bound.name, bound.key, q.Prefix, q.Prefix+bound.key)
+		}
+	}
+	keys = keys.IntersectRange(keyrange.Range{Start: keyrange.UserNamespace + q.Start})
 	if q.End != "" {
 		keys = keys.IntersectRange(keyrange.Range{End: keyrange.UserNamespace + q.End})
 	}

@@ -1,6 +1,6 @@
 # BuildIndex overlooks an older instance
 
-**Fixed for every instance that makes calls. Open for idle ones.**
+**Fixed for every instance that makes calls. For idle ones it is a [documented limit](../docs/limits.md#index-builds).**
 
 **Found by** an independent model-run test of the tables.
 
@@ -23,6 +23,6 @@ An announcement at its first write would add two requests to every short-lived p
 
 Neither helps with the instances of earlier releases. Accepting the older instance's write instead would leave its record out of the index.
 
-**Tests.** `TestBuildWaitsForOlderInstanceWithAnyKindOfCall`, which also requires that the instance sends nothing once it is idle. `TestBuildWaitsForIdleOlderInstance` is an expected failure.
+**Tests.** `TestBuildWaitsForOlderInstanceWithAnyKindOfCall`, which also requires that the instance sends nothing once it is idle. `TestIdleOlderInstanceIsRefusedAfterBuild` tests the limit: the build proceeds, and the older instance's write is refused.
 
 **Cost.** An instance that has written a table, and then only scans, waits or follows a feed, sends one GET every 5 s. Instances with equal declarations share the PUTs.

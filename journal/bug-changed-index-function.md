@@ -1,6 +1,6 @@
 # A changed index function admits a duplicate
 
-**Partly fixed. The rest cannot be fixed without reading the whole table at each start of a program.**
+**Fixed for declared indexes. For functions it is a documented limit.**
 
 **Found by** an independent model-run test of the manual's caveats.
 
@@ -23,7 +23,9 @@ It would also miss what an older instance writes afterwards.
 **Rejected without a trial.** A hash of the machine code changes with the compiler, and misses the functions that it calls. Results for made-up records would run the
 application's function on values that it has never had, and existing indexes have none stored.
 
-**Tests.** `TestChangedFunctionAddsNoUniqueValue` and `TestChangedFunctionIsDetectedByRecordWithoutEntry`. `TestChangedFunctionIsDetectedByAnyRecord` is an expected failure.
+**Tests.** `TestChangedFunctionAddsNoUniqueValue` and `TestChangedFunctionIsDetectedByRecordWithoutEntry`. `TestChangedFunctionIsDetectedByAnyRecord` was an expected failure.
 
 **Cost.** Once for each instance and unique index, a write takes three more range reads and reads up to 48 records. A table that already has a record of
 another function in the sample refuses new unique values until its index is rebuilt.
+
+**How it ended.** A [declared index](declared-indexes.md) stores its fields, so every change is refused: `TestChangedIndexDefinitionIsAlwaysRefused` has the data of the expected failure. For a function, a new version is the documented obligation of the caller. The sample now also covers non-unique indexes, whose lookups silently omitted records.

@@ -21,3 +21,5 @@ So is one that changes a former form with an unread part, or with a token that t
 There is one more small decoding for each array that differs from what the type writes back, and up to three for such a scalar.
 
 **Limits.** A type that sorts still writes its own order. A string that the type shortens or normalizes counts as read.
+
+**How it ended.** A shortened string was lost until the [probes were replaced by a comparison](schema-versions.md). Such a put is now refused, and a changed former form needs a schema version.

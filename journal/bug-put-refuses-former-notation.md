@@ -1,6 +1,6 @@
 # A put is refused for a known value in a former notation
 
-**Open.** **Found by** an independent model-run test of unknown fields. The third release accepts these puts. Nothing is lost.
+**Fixed.** **Found by** an independent model-run test of unknown fields. The third release accepts these puts. Nothing is lost.
 
 **How it shows.** A put gets `ErrSchemaMismatch` in four cases:
 
@@ -16,4 +16,6 @@
 **Why no rule can serve both.** An enum that knows 0 and 1 and clamps has the same decoder and encoder as one that knows only 0 and has the default `"high"`.
 The stored `1` may be replaced in the first, and must be kept in the second. Likewise, nothing says that `v1.0` means `v1` while `v1.2` does not.
 
-**Test.** The four cases of `TestPutAcceptsKnownValueInFormerNotation` are expected failures.
+**Test.** The four cases of `TestPutAcceptsKnownValueInFormerNotation` were expected failures.
+
+**How it ended.** A [schema version](schema-versions.md) says which notation is a former one. Three cases succeed with it, and the zero date also without it.

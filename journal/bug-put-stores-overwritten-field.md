@@ -1,6 +1,6 @@
 # A put stores the default with which a struct's decoder has overwritten a field
 
-**Open.** **Found by** an independent model-run test of unknown fields.
+**Fixed.** **Found by** an independent model-run test of unknown fields.
 
 **How it shows.** A newer release stores the role `owner`. An older one, whose record's `UnmarshalJSON` turns unknown roles into `viewer`, reads the record and puts it. The store then has `viewer`, which is what the put wrote.
 
@@ -14,4 +14,6 @@ An enum that rejects malformed names and writes its default as neither `""` nor 
 
 In an enum that reads numbers and writes strings, an unknown number just below a known one looks like the number of the default.
 
-**Test.** `TestPutKeepsEnumValueThatItsStructOverwrites` is an expected failure.
+**Test.** `TestPutKeepsEnumValueThatItsStructOverwrites` was an expected failure.
+
+**How it ended.** Both puts are refused, and the program that means the change [declares a schema version](schema-versions.md). `TestPutKeepsEnumValueThatItsStructOverwrites` passes.

@@ -22,7 +22,12 @@ import (
 // Table.DropIndex. Concurrent calls are safe.
 func (x *Index[I, K, V]) BuildIndex(ctx context.Context, db *ledger.DB, options BuildOptions) error {
 	e := engine.UnwrapHandle(db)
-	return e.RunUnboundedOperation(ctx, "build_index", func(ctx context.Context) error { return schema.BuildIndex(ctx, e, x.index, options) })
+	return e.RunUnboundedOperation(ctx, "build_index", func(ctx context.Context) error {
+		if err := schema.BuildIndex(ctx, e, x.index, options); err != nil || !x.index.ConvertsFunction {
+			return err
+		}
+		return schema.ConvertIndex(ctx, e, x.index, options)
+	})
 }
 
 // ListIndexes returns the indexes that the database has for the table, declared or not.

@@ -9,9 +9,9 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/catalog"
 	"github.com/nuvola-fleet/ledger/internal/engine"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
+	"github.com/nuvola-fleet/ledger/internal/format/recordvalue"
 	"github.com/nuvola-fleet/ledger/internal/format/tree"
 	"github.com/nuvola-fleet/ledger/internal/read"
-	"github.com/nuvola-fleet/ledger/tuple"
 )
 
 // Record is one version of a record.
@@ -35,7 +35,7 @@ type Record[K, V any] struct {
 type keyCodec[K any] interface {
 	GetElementTypes() []string
 	EncodeKey(K) string
-	EncodePrefix(tuple.Tuple) (string, error)
+	queryCodec
 	DecodeKey(string) (K, error)
 }
 
@@ -50,15 +50,24 @@ type collection[K, V any] struct {
 	checkKey func(K) error
 	// suffixSize is the length that an append adds to the key.
 	suffixSize int
+	options    collectionOptions
+}
+
+type collectionOptions struct {
+	placement     catalog.GroupPlacement
+	schemaVersion uint64
+	schemaChanges []recordvalue.Change
 }
 
 func newCollection[K, V any](kindTag, name string, values Codec[V], options []Option) *collection[K, V] {
 	c := &collection[K, V]{keys: catalog.MustNewKeyCodec[K](name), values: values}
-	var p placement
 	for _, option := range options {
-		option(&p)
+		option(&c.options)
 	}
-	c.Layout, c.name = catalog.NewLayout(kindTag, name, c.keys.GetElementTypes(), p)
+	if c.options.schemaVersion != 0 && kindTag != catalog.TableTag {
+		panic(fmt.Sprintf("table: declaration of %q: WithSchemaVersion is only for tables", name))
+	}
+	c.Layout, c.name = catalog.NewLayout(kindTag, name, c.keys.GetElementTypes(), c.options.placement)
 	return c
 }
 
@@ -84,7 +93,11 @@ func (c *collection[K, V]) encodeWrite(operation head.Operation, key K, value V)
 	if err != nil {
 		return head.Write{}, fmt.Errorf("%w: encode %s: %w", ledger.ErrInvalidArgument, c.describeRecord(internalKey), err)
 	}
-	return head.Write{Operation: operation, Key: internalKey, Value: string(data)}, nil
+	stored := string(data)
+	if c.IsTable {
+		stored = recordvalue.AddVersion(stored, c.options.schemaVersion)
+	}
+	return head.Write{Operation: operation, Key: internalKey, Value: stored}, nil
 }
 
 func (c *collection[K, V]) describeRecord(internalKey string) string {
@@ -97,6 +110,9 @@ func (c *collection[K, V]) decodeRecord(entry tree.Entry) (record Record[K, V], 
 	key := entry.Key[:max(len(entry.Key)-c.suffixSize, len(c.Prefix))]
 	if record.Key, err = c.keys.DecodeKey(c.GetTupleKey(key)); err != nil {
 		return Record[K, V]{}, fmt.Errorf("%w: %s does not fit the key type %T", ErrSchemaMismatch, c.describeRecord(key), record.Key)
+	}
+	if c.IsTable {
+		entry.Value, _ = recordvalue.CutVersion(entry.Value)
 	}
 	if record.Exists {
 		if record.Value, err = c.values.DecodeValue([]byte(entry.Value)); err != nil {

@@ -8,6 +8,8 @@ import (
 	"time"
 	"unicode/utf8"
 	"unsafe"
+
+	"github.com/nuvola-fleet/ledger/internal/format/jsontype"
 )
 
 // difference is where, and why, a decoded value differs from the original. path is in Go syntax.
@@ -162,7 +164,7 @@ func getField(parent reflect.Value, index int) reflect.Value {
 // isEquivalent reports whether a type that decodes itself regards two representations as one value, as net.IP and big.Rat do.
 func isEquivalent(original, decoded reflect.Value) bool {
 	receiver := makeAddressable(original).Addr()
-	if !hasOwnDecoder(original.Type()) {
+	if !(jsontype.Type{Go: original.Type()}).HasOwnDecoder() {
 		return false
 	}
 	for _, argument := range []reflect.Value{decoded, makeAddressable(decoded).Addr()} {

@@ -26,9 +26,9 @@ func TestPutRefusesDefaultOverUnknownEnumValue(t *testing.T) {
 	type colors = map[string]color
 	checkPutOver(t, "default", `{"a":"blue","b":"red"}`, colors{"a": "other", "b": "red"}, ``)
 	checkPutOver(t, "default in an array", `[{"a":"blue"}]`, []colors{{"a": "other"}}, ``)
-	checkPutOver(t, "known value", `{"a":"blue","b":"RED"}`, colors{"a": "red", "b": "red"}, `{"a":"red","b":"red"}`)
+	checkPutNeedsVersion(t, "known value", `{"a":"blue","b":"RED"}`, colors{"a": "red", "b": "red"}, `{"a":"red","b":"red"}`, "b")
 	checkPutOver(t, "removed element", `[{"a":"blue"},{"a":"red"}]`, []colors{{"a": "red"}}, `[{"a":"red"}]`)
-	checkPutOver(t, "former zero value", `[{"a":"","b":""}]`, []map[string]role{{"a": "viewer", "b": "editor"}}, `[{"a":"viewer","b":"editor"}]`)
+	checkPutNeedsVersion(t, "former zero value", `[{"a":"","b":""}]`, []map[string]role{{"a": "viewer", "b": "editor"}}, `[{"a":"viewer","b":"editor"}]`, "[].a", "[].b")
 }
 
 // role decodes every name but "editor" as "viewer".
@@ -97,7 +97,7 @@ func (r upgradedRecord) MarshalJSON() ([]byte, error) {
 func TestPutReplacesComputedMembers(t *testing.T) {
 	const expected = `{"Title":"new","Schema":"v2","IsActive":false,"Label":"schema v2"}`
 	for _, stored := range []string{`{"Schema":"v1"}`, `{"IsActive":true}`, `{"Label":"old"}`} {
-		checkPutOver(t, stored, stored, upgradedRecord{"new", "v2"}, expected)
+		checkPutNeedsVersion(t, stored, stored, upgradedRecord{"new", "v2"}, expected, "Schema", "IsActive", "Label")
 	}
 }
 
@@ -111,8 +111,8 @@ func (t *trimmedText) UnmarshalText(text []byte) error {
 func TestPutReplacesOtherNotationOfDefault(t *testing.T) {
 	checkPutOver(t, "number", `{"a":0.00}`, map[string]float64{"a": 0}, `{"a":0}`)
 	checkPutOver(t, "time", `{"a":"0001-01-01T00:00:00.000Z"}`, map[string]time.Time{"a": {}}, `{"a":"0001-01-01T00:00:00Z"}`)
-	checkPutOver(t, "whitespace", `{"a":" "}`, map[string]trimmedText{"a": ""}, `{"a":""}`)
-	checkPutOver(t, "letter case", `{"a":"OTHER"}`, map[string]color{"a": "other"}, `{"a":"other"}`)
+	checkPutNeedsVersion(t, "whitespace", `{"a":" "}`, map[string]trimmedText{"a": ""}, `{"a":""}`, "*")
+	checkPutNeedsVersion(t, "letter case", `{"a":"OTHER"}`, map[string]color{"a": "other"}, `{"a":"other"}`, "*")
 }
 
 func TestPutAddsNoMapKey(t *testing.T) {
@@ -120,13 +120,13 @@ func TestPutAddsNoMapKey(t *testing.T) {
 	checkPutOver(t, "unknown key", `{"owner":9}`, counts{"viewer": 9}, ``)
 	checkPutOver(t, "changed element", `{"owner":9}`, counts{"viewer": 1}, ``)
 	checkPutOver(t, "two unknown keys", `{"auditor":1,"owner":9}`, counts{"viewer": 9}, ``)
-	checkPutOver(t, "removed key", `{"editor":1,"owner":9}`, counts{"editor": 1}, `{"editor":1}`)
+	checkPutNeedsVersion(t, "removed key", `{"editor":1,"owner":9}`, counts{"editor": 1}, `{"editor":1}`, "owner")
 	checkPutOver(t, "beside the default", `{"owner":9,"viewer":1}`, counts{"viewer": 2}, `{"owner":9,"viewer":2}`)
-	checkPutOver(t, "trimmed key", `{" a":{"Name":"n","x":1}}`, map[trimmedText]namedElement{"a": {"m"}}, `{"a":{"Name":"m","x":1}}`)
+	checkPutNeedsVersion(t, "trimmed key", `{" a":{"Name":"n","x":1}}`, map[trimmedText]namedElement{"a": {"m"}}, `{"a":{"Name":"m"}}`, "*")
 	checkPutOver(t, "joined keys", `{" a":1,"a ":2}`, map[trimmedText]int{"a": 3}, ``)
 	checkPutOver(t, "removed default", `{"owner":9,"viewer":1}`, counts{}, ``)
 	checkPutOver(t, "after the default", `{"viewer":1,"writer":9}`, counts{"viewer": 9}, ``)
-	checkPutOver(t, "shortened key", `{"v1.2":1}`, map[majorVersion]int{"v1": 1}, `{"v1.2":1}`)
+	checkPutNeedsVersion(t, "shortened key", `{"v1.2":1}`, map[majorVersion]int{"v1": 1}, `{"v1":1}`, "*")
 	checkPutOver(t, "changed shortened key", `{"v1.2":1}`, map[majorVersion]int{"v1": 2}, ``)
 	checkPutOver(t, "leading zero", `{"07":1}`, map[int]int{7: 2}, `{"7":2}`)
 }
@@ -182,9 +182,9 @@ func TestPutDetectsEnumValuesByType(t *testing.T) {
 	checkPutOver(t, "fixed length", `["medium","high"]`, [2]rank{false, true}, ``)
 	checkPutOver(t, "validated name", `{"a":"fr"}`, map[string]language{"a": ""}, ``)
 	checkPutOver(t, "wrapped number", `{"a":7}`, map[string]wrappedPriority{"a": {1}}, ``)
-	checkPutOver(t, "known wrapped number", `{"a":1}`, map[string]wrappedPriority{"a": {1}}, `{"a":"P1"}`)
-	checkPutOver(t, "bit mask", `{"a":15}`, map[string]permissionMask{"a": 7, "b": 1}, `{"a":15,"b":1}`)
-	checkPutOver(t, "former count", `{"a":2}`, map[string]replicaList{"a": {false, false}}, `{"a":[false,false]}`)
+	checkPutNeedsVersion(t, "known wrapped number", `{"a":1}`, map[string]wrappedPriority{"a": {1}}, `{"a":"P1"}`, "a")
+	checkPutNeedsVersion(t, "bit mask", `{"a":15}`, map[string]permissionMask{"a": 7, "b": 1}, `{"a":7,"b":1}`, "a")
+	checkPutNeedsVersion(t, "former count", `{"a":2}`, map[string]replicaList{"a": {false, false}}, `{"a":[false,false]}`, "a")
 }
 
 // rank decodes every name but "high" as its zero value, which it writes as "low".
@@ -206,7 +206,7 @@ func TestPutFindsTypeOfNestedEnum(t *testing.T) {
 		Level accessLevel `json:"-"`
 	}
 	checkPutOver(t, "ignored field", `{"-":"owner","Level":"owner"}`, ignored{}, `{"-":"owner","Level":"owner"}`)
-	checkPutOver(t, "no default", `{"a":"v1.2"}`, map[string]majorVersion{"a": "v1"}, `{"a":"v1"}`)
+	checkPutNeedsVersion(t, "no default", `{"a":"v1.2"}`, map[string]majorVersion{"a": "v1"}, `{"a":"v1"}`, "a")
 }
 
 // wrappedPriority is written as a name, and also reads a number.
@@ -271,10 +271,10 @@ func (p *nodePort) UnmarshalJSON(data []byte) error {
 	return err
 }
 
-func TestPutProbesBeyondValidNumbers(t *testing.T) {
+func TestPutRefusesDefaultOverNumberOutOfRange(t *testing.T) {
 	checkPutOver(t, "16 bits", `{"a":5}`, map[string]boundedInterval[int16]{"a": {60}}, ``)
 	checkPutOver(t, "32 bits", `{"a":5}`, map[string]boundedInterval[int32]{"a": {60}}, ``)
 	checkPutOver(t, "64 bits", `{"a":-1}`, map[string]boundedInterval[int64]{"a": {60}}, ``)
 	checkPutOver(t, "range end", `{"a":8080}`, map[string]nodePort{"a": 30000}, ``)
-	checkPutOver(t, "loop", `{"a":370}`, map[string]angle{"a": 10, "b": 0}, `{"a":370,"b":0}`)
+	checkPutNeedsVersion(t, "loop", `{"a":370}`, map[string]angle{"a": 10, "b": 0}, `{"a":10,"b":0}`, "a")
 }

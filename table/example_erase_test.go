@@ -15,7 +15,7 @@ import (
 func ExampleGroup_EraseParent() {
 	tenants := table.NewGroup[string]("tenants")
 	contacts := table.NewTable[string, string]("contacts", table.InGroup(tenants))
-	byEmail := table.NewUniqueIndex(contacts, "email", func(_, email string) string { return email })
+	byEmail := table.DeclareUniqueIndex[string](contacts, "email", table.OnField(""))
 	ctx := context.Background()
 	db, err := ledger.OpenDatabase(ctx, memstore.NewStore())
 	if err != nil {

@@ -15,7 +15,7 @@ import (
 var (
 	customers      = table.NewGroup[string]("customers")
 	billing        = table.NewTable[string, string]("billing", table.InGroup(customers))
-	billingByEmail = table.NewUniqueIndex(billing, "email", func(_, email string) string { return email })
+	billingByEmail = table.DeclareUniqueIndex[string](billing, "email", table.OnField(""))
 )
 
 func openEmptyDatabase(ctx context.Context) *ledger.DB {

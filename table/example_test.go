@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log"
+	"strings"
 
 	"github.com/nuvola-fleet/ledger"
 	"github.com/nuvola-fleet/ledger/objectstore/memstore"
@@ -38,9 +39,9 @@ var (
 	Usage   = table.NewCounter[string]("usage", table.InGroup(Orgs))
 	Slugs   = table.NewTable[SlugKey, ConfigKey]("slugs", table.InGroup(Orgs))
 
-	SlugsByName    = table.NewUniqueIndex(Slugs, "name", func(key SlugKey, _ ConfigKey) string { return key.Slug })
-	MembersByEmail = table.NewUniqueIndex(Members, "email", func(_ MemberKey, member Member) string { return member.Email })
-	MembersByTeam  = table.NewMultivaluedIndex(Members, "team", func(_ MemberKey, member Member) []string { return member.Teams })
+	SlugsByName    = table.DeclareUniqueIndex[string](Slugs, "name", table.OnKeyField("Slug"))
+	MembersByEmail = table.DeclareUniqueIndex[string](Members, "email", table.OnField("Email", table.LowerCase))
+	MembersByTeam  = table.DeclareIndex[string](Members, "team", table.OnField("Teams[]"))
 )
 
 func publishConfig(ctx context.Context, db *ledger.DB, slug string, key ConfigKey, body string, options ...ledger.TransactionOption) (ledger.Commit, error) {
@@ -102,7 +103,7 @@ func Example() {
 	// <nil>
 }
 
-func ExampleNewUniqueIndex() {
+func ExampleDeclareUniqueIndex() {
 	ctx := context.Background()
 	db := openExampleDatabase(ctx)
 	defer db.Close(ctx)
@@ -218,9 +219,9 @@ func ExampleIndex_BuildIndex() {
 
 	// The next release declares the same table with one more index.
 	members := table.NewTable[MemberKey, Member]("members", table.InGroup(Orgs))
-	table.NewUniqueIndex(members, "email", func(_ MemberKey, member Member) string { return member.Email })
-	table.NewMultivaluedIndex(members, "team", func(_ MemberKey, member Member) []string { return member.Teams })
-	byRole := table.NewIndex(members, "role", func(_ MemberKey, member Member) string { return member.Role })
+	table.DeclareUniqueIndex[string](members, "email", table.OnField("Email", table.LowerCase))
+	table.DeclareIndex[string](members, "team", table.OnField("Teams[]"))
+	byRole := table.DeclareIndex[string](members, "role", table.OnField("Role"))
 
 	owners := table.Query{Prefix: tuple.Tuple{"owner"}}
 	_, err := byRole.LoadRange(ctx, db, owners)
@@ -238,4 +239,62 @@ func ExampleIndex_BuildIndex() {
 	// owners: 2 <nil>
 	// faults: 0
 	// dropped: <nil>
+}
+
+func ExampleDeclareIndex() {
+	ctx := context.Background()
+	db := checkResult(ledger.OpenDatabase(ctx, memstore.NewStore()))
+	defer db.Close(ctx)
+	members := table.NewTable[MemberKey, Member]("members", table.InGroup(Orgs))
+
+	type OrgRole struct{ Org, Role string }
+	byRole := table.DeclareIndex[OrgRole](members, "role",
+		table.OnKeyField("Org"), table.OnField("Role", table.LowerCase), table.WithoutZeroValue())
+
+	checkResult(db.RunTransaction(ctx, func(tx *ledger.Tx) error {
+		members.InsertRecord(tx, MemberKey{"acme", "ada"}, Member{Role: "Owner"})
+		members.InsertRecord(tx, MemberKey{"acme", "bob"}, Member{})
+		members.InsertRecord(tx, MemberKey{"acme", "cy"}, Member{Role: "editor"})
+		return nil
+	}))
+	for _, member := range checkResult(byRole.LoadRange(ctx, db, table.Query{Prefix: tuple.Tuple{"acme"}})) {
+		fmt.Println(member.Key.ID, member.Value.Role)
+	}
+	// Output:
+	// cy editor
+	// ada Owner
+}
+
+// Priority was stored as a number before schema version 1.
+type Priority string
+
+func (p *Priority) UnmarshalJSON(data []byte) error {
+	*p = Priority("P" + strings.Trim(string(data), `"P`))
+	return nil
+}
+
+func ExampleWithSchemaVersion() {
+	ctx := context.Background()
+	db := checkResult(ledger.OpenDatabase(ctx, memstore.NewStore()))
+	defer db.Close(ctx)
+	checkResult(db.RunTransaction(ctx, func(tx *ledger.Tx) error {
+		table.NewTable[string, map[string]int]("tasks").InsertRecord(tx, "deploy", map[string]int{"Priority": 2})
+		return nil
+	}))
+
+	type Task struct{ Priority Priority }
+	// Version 1 writes "P2" for the former 2, and removes the former field Owner.
+	tasks := table.NewTable[string, Task]("tasks", table.WithSchemaVersion(1, "Priority", "Owner"))
+
+	for _, declaration := range []*table.Table[string, Task]{table.NewTable[string, Task]("tasks"), tasks} {
+		_, err := db.RunTransaction(ctx, func(tx *ledger.Tx) error {
+			task, err := declaration.GetRecord(tx, "deploy")
+			declaration.PutRecord(tx, "deploy", task.Value)
+			return err
+		})
+		fmt.Println("refused:", errors.Is(err, table.ErrSchemaMismatch))
+	}
+	// Output:
+	// refused: true
+	// refused: false
 }

@@ -73,7 +73,7 @@ func (c *collection[K, V]) decodeChange(version tree.Entry) (Record[K, V], error
 }
 
 func (c *collection[K, V]) followChanges(ctx context.Context, db *ledger.DB, query Query, options ledger.FeedOptions) iter.Seq2[ledger.FeedBatch[Record[K, V]], error] {
-	scan, err := query.getScan(c.Layout, c.keys.EncodePrefix)
+	scan, err := query.getScan(c.Layout, c.keys)
 	if query.Reverse || query.Limit != 0 || query.After != "" || query.getInterval() != nil {
 		err = fmt.Errorf("%w: the query of a feed may have only Prefix, Start and End; FeedOptions select the timestamps", ledger.ErrInvalidArgument)
 	}

@@ -1,14 +1,12 @@
 package table_test
 
 import (
-	"fmt"
 	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/nuvola-fleet/ledger"
-	"github.com/nuvola-fleet/ledger/internal/lab/knownbug"
 	"github.com/nuvola-fleet/ledger/ledgertest"
 	"github.com/nuvola-fleet/ledger/table"
 )
@@ -50,19 +48,19 @@ func TestConcurrentWriteIsNoChangedFunction(t *testing.T) {
 	}
 }
 
-// The functions differ for one record, which is in the middle of the table and of the index.
-func TestChangedFunctionIsDetectedByAnyRecord(t *testing.T) {
-	bug, db, s := knownbug.ExpectFailure(t, "changed-index-function"), ledgertest.OpenDatabase(t), newSchema("name")
-	requireResult(commitWrites(t, db, func(tx *ledger.Tx) {
-		for number := range 200 {
-			s.agents.InsertRecord(tx, agentKey{Number: number}, agent{Name: fmt.Sprintf("%03d", number)})
-		}
-		s.agents.PutRecord(tx, agentKey{Number: 100}, agent{Name: "100A"})
-	}))(t)
-	if err := newSchema().changeNameFunction(strings.ToLower).putAgent(t, db, agentKey{Number: 200}, agent{Name: "100A"}); err == nil {
-		bug.Errorf("a second record with the name 100A has committed, expected ErrSchemaMismatch")
-	} else {
-		requireError(t, err, table.ErrSchemaMismatch)
+func TestChangedFunctionAddsNoNonUniqueEntry(t *testing.T) {
+	db, changed := ledgertest.OpenDatabase(t), newSchema()
+	table.NewMultivaluedIndex(changed.agents, "tag", func(_ agentKey, a agent) []string { return []string{strings.ToLower(a.Tags[0])} })
+	requireSuccess(t, newSchema("tag").putAgent(t, db, firstKey, agent{Tags: []string{"Linux"}}))
+	requireError(t, changed.putAgent(t, db, secondKey, agent{Tags: []string{"Linux"}}), table.ErrSchemaMismatch)
+}
+
+// The functions differ for one record, which no sample has.
+func TestVerificationDetectsChangedFunctionByAnyRecord(t *testing.T) {
+	db := ledgertest.OpenDatabase(t)
+	newSchema("name").insertMixedCaseNames(t, db)
+	if report := requireResult(newSchema().changeNameFunction(strings.ToLower).agents.VerifyIndexes(t.Context(), db))(t); report.FaultCount != 2 {
+		t.Errorf("faults=%v, expected a missing and an orphaned entry", report.Faults)
 	}
 }
 

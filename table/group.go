@@ -130,12 +130,12 @@ func (g *Group[P]) GetKeyPrefix(parent P) (string, error) {
 }
 
 // Option configures the declaration of a table, log or counter.
-type Option func(*placement)
-
-type placement = catalog.GroupPlacement
+type Option func(*collectionOptions)
 
 // InGroup stores the records in group. Their key type must start with the elements of P.
 // The group is part of a table's identity: a table cannot move into or out of one.
 func InGroup[P any](group *Group[P]) Option {
-	return func(p *placement) { *p = catalog.NewGroupPlacement(group.name, group.parents.GetElementTypes()) }
+	return func(o *collectionOptions) {
+		o.placement = catalog.NewGroupPlacement(group.name, group.parents.GetElementTypes())
+	}
 }

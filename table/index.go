@@ -1,6 +1,7 @@
 package table
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -8,6 +9,7 @@ import (
 	"github.com/nuvola-fleet/ledger"
 	"github.com/nuvola-fleet/ledger/internal/catalog"
 	"github.com/nuvola-fleet/ledger/internal/engine"
+	"github.com/nuvola-fleet/ledger/internal/format/indexfield"
 	"github.com/nuvola-fleet/ledger/internal/indexing"
 	"github.com/nuvola-fleet/ledger/table/tabletype"
 	"github.com/nuvola-fleet/ledger/tuple"
@@ -28,60 +30,75 @@ type Index[I, K, V any] struct {
 type UniqueIndex[I, K, V any] struct{ Index[I, K, V] }
 
 // IndexOption configures the declaration of an index.
-type IndexOption func(*indexDeclaration)
+type IndexOption func(*indexOptions)
 
-type indexDeclaration = catalog.IndexDeclaration
+type indexOptions struct {
+	*catalog.IndexDeclaration
+	sources []indexfield.Source
+}
 
 // WithoutZeroValue makes an index sparse: a record gets no entry for the zero value of I.
-func WithoutZeroValue() IndexOption { return func(d *catalog.IndexDeclaration) { d.IsSparse = true } }
+// In a declared index with an OnField, only the elements of such options need to be zero.
+func WithoutZeroValue() IndexOption { return func(o *indexOptions) { o.IsSparse = true } }
 
 // WithStagedRollout lets writes proceed while a unique index is not built. Until
 // BuildIndex succeeds they can commit duplicates, which it reports. Without this
 // option, a write of a new value fails with ErrIndexNotReady until then. It is not
 // part of the stored definition, so a later release can remove it.
-func WithStagedRollout() IndexOption { return func(d *catalog.IndexDeclaration) { d.IsStaged = true } }
+func WithStagedRollout() IndexOption { return func(o *indexOptions) { o.IsStaged = true } }
 
 // WithVersion sets the version of the index's function, which is 0 by default.
 // A function whose results change needs a new version or a new name: the stored
 // entries are then refused with ErrSchemaMismatch instead of being trusted.
 // Without either, a put or delete of a record whose results differ gets that error. So does
-// every new value of a unique index, if a sample of the stored records has such a record.
+// every new entry, if a sample of the stored records has such a record. Otherwise the change goes unnoticed.
 func WithVersion(version uint64) IndexOption {
-	return func(d *catalog.IndexDeclaration) { d.Version = version }
+	return func(o *indexOptions) { o.Version = version }
 }
 
-// NewIndex declares an index of table. getValue must depend only on its arguments, and must not modify them.
+// NewIndex declares a function index of table, for values that DeclareIndex cannot express. getValue must depend only on
+// its arguments, and must not modify them. Whenever its results change, the caller must change name or WithVersion.
 func NewIndex[I, K, V any](table *Table[K, V], name string, getValue func(K, V) I, options ...IndexOption) *Index[I, K, V] {
-	return newIndex(table, &catalog.IndexDeclaration{Name: name}, wrapValue(getValue), options)
+	return newFunctionIndex(table, &catalog.IndexDeclaration{Name: name}, wrapValue(getValue), options)
 }
 
 // NewMultivaluedIndex is NewIndex with several values per record, up to 4,095 in all its indexes.
 // A listing has a record once for each distinct value.
 func NewMultivaluedIndex[I, K, V any](table *Table[K, V], name string, getValues func(K, V) []I, options ...IndexOption) *Index[I, K, V] {
-	return newIndex(table, &catalog.IndexDeclaration{Name: name, IsMultivalued: true}, getValues, options)
+	return newFunctionIndex(table, &catalog.IndexDeclaration{Name: name, IsMultivalued: true}, getValues, options)
 }
 
 // NewUniqueIndex is NewIndex for a UniqueIndex.
 func NewUniqueIndex[I, K, V any](table *Table[K, V], name string, getValue func(K, V) I, options ...IndexOption) *UniqueIndex[I, K, V] {
-	return &UniqueIndex[I, K, V]{*newIndex(table, &catalog.IndexDeclaration{Name: name, IsUnique: true}, wrapValue(getValue), options)}
+	return &UniqueIndex[I, K, V]{*newFunctionIndex(table, &catalog.IndexDeclaration{Name: name, IsUnique: true}, wrapValue(getValue), options)}
 }
 
 // NewUniqueMultivaluedIndex is NewMultivaluedIndex for a UniqueIndex.
 func NewUniqueMultivaluedIndex[I, K, V any](table *Table[K, V], name string, getValues func(K, V) []I, options ...IndexOption) *UniqueIndex[I, K, V] {
-	return &UniqueIndex[I, K, V]{*newIndex(table, &catalog.IndexDeclaration{Name: name, IsUnique: true, IsMultivalued: true}, getValues, options)}
+	return &UniqueIndex[I, K, V]{*newFunctionIndex(table, &catalog.IndexDeclaration{Name: name, IsUnique: true, IsMultivalued: true}, getValues, options)}
 }
 
 func wrapValue[I, K, V any](getValue func(K, V) I) func(K, V) []I {
 	return func(key K, value V) []I { return []I{getValue(key, value)} }
 }
 
-func newIndex[I, K, V any](table *Table[K, V], d *catalog.IndexDeclaration, getValues func(K, V) []I, options []IndexOption) *Index[I, K, V] {
+// newIndex completes d with options, and returns the fields that those declare. The caller adds d to table.
+func newIndex[I, K, V any](table *Table[K, V], d *catalog.IndexDeclaration, options []IndexOption) (*Index[I, K, V], []indexfield.Source) {
 	catalog.CheckName(d.Name)
-	codec := catalog.MustNewKeyCodec[I](d.Name)
+	codec, o := catalog.MustNewKeyCodec[I](d.Name), indexOptions{IndexDeclaration: d}
 	d.Table, d.ValueTypes = table.declaration, codec.GetElementTypes()
 	for _, option := range options {
-		option(d)
+		option(&o)
 	}
+	return &Index[I, K, V]{listing[K, V]{table.listing.records, d, indexQueryCodec{codec, d}}, codec}, o.sources
+}
+
+func newFunctionIndex[I, K, V any](table *Table[K, V], d *catalog.IndexDeclaration, getValues func(K, V) []I, options []IndexOption) *Index[I, K, V] {
+	index, sources := newIndex[I](table, d, options)
+	if len(sources) > 0 || d.ConvertsFunction {
+		panic(fmt.Sprintf("table: declaration of %v: OnField, OnKeyField and WithFunctionConversion are only for DeclareIndex", d))
+	}
+	codec := index.values
 	zeroValue := codec.EncodeKey(*new(I))
 	table.addIndex(d, func(key K, value V) (encoded []string) {
 		for _, indexValue := range getValues(key, value) {
@@ -92,7 +109,7 @@ func newIndex[I, K, V any](table *Table[K, V], d *catalog.IndexDeclaration, getV
 		slices.Sort(encoded)
 		return slices.Compact(encoded)
 	})
-	return &Index[I, K, V]{listing[K, V]{table.listing.records, d, codec.EncodePrefix}, codec}
+	return index
 }
 
 // GetName returns the name of the index.
@@ -103,9 +120,12 @@ func (x *UniqueIndex[I, K, V]) GetRecord(reader ledger.Reader, value I) (Record[
 	return readInRun(reader, func(run *engine.Run) (Record[K, V], error) { return x.getRecord(indexing.GetRunState(run), value) })
 }
 
-func (x *UniqueIndex[I, K, V]) getRecord(state *indexing.RunState, value I) (Record[K, V], error) {
+func (x *UniqueIndex[I, K, V]) getRecord(state *indexing.RunState, value I) (_ Record[K, V], err error) {
 	encoded := x.values.EncodeKey(value)
-	if err := x.index.CheckValueSize(encoded); err != nil {
+	if x.index.Fields != nil {
+		encoded, err = x.index.Fields.NormalizeBound(encoded, nil)
+	}
+	if err := cmp.Or(err, x.index.CheckValueSize(encoded)); err != nil {
 		return Record[K, V]{}, err
 	}
 	index, err := state.BindIndex(x.index)

@@ -17,19 +17,18 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/indexing"
 	"github.com/nuvola-fleet/ledger/internal/jobs/schema"
 	"github.com/nuvola-fleet/ledger/internal/read"
-	"github.com/nuvola-fleet/ledger/tuple"
 )
 
 // listing is the range reads of a table, log, counter or index.
 type listing[K, V any] struct {
 	records *collection[K, V]
 	// index is nil if the listing is in key order.
-	index        *catalog.IndexDeclaration
-	encodePrefix func(tuple.Tuple) (string, error)
+	index   *catalog.IndexDeclaration
+	queries queryCodec
 }
 
 func newListing[K, V any](records *collection[K, V]) listing[K, V] {
-	return listing[K, V]{records: records, encodePrefix: records.keys.EncodePrefix}
+	return listing[K, V]{records: records, queries: records.keys}
 }
 
 // GetRange returns the first query.Limit records of query or, if that is 0, all of them. A read-write
@@ -49,7 +48,7 @@ func (l listing[K, V]) getPage(run *engine.Run, query Query) ([]Record[K, V], er
 		return l.readIndex(indexing.GetRunState(run), query)
 	}
 	recordLayout := l.records.getQueryLayout(query)
-	scan, err := query.getScan(recordLayout, l.encodePrefix)
+	scan, err := query.getScan(recordLayout, l.queries)
 	if err != nil {
 		return nil, err
 	}
@@ -65,7 +64,7 @@ func (l listing[K, V]) readIndex(state *indexing.RunState, query Query) ([]Recor
 	if err != nil {
 		return nil, err
 	}
-	scan, err := query.getScan(index.Layout, l.encodePrefix)
+	scan, err := query.getScan(index.Layout, l.queries)
 	if err != nil {
 		return nil, err
 	}
@@ -136,7 +135,7 @@ func (l listing[K, V]) runSnapshotRead(ctx context.Context, e *engine.Engine, qu
 			r.options.MinTimestamp = r.index.Stored.VersionedTimestamp
 			r.layout, r.options.Fences = r.index.Layout, []head.Fence{{Prefix: r.index.Prefix, Version: r.index.Catalog.Version}}
 		}
-		if r.scan, err = query.getScan(r.layout, l.encodePrefix); err != nil {
+		if r.scan, err = query.getScan(r.layout, l.queries); err != nil {
 			return err
 		}
 		switch err = run(r); {
@@ -220,7 +219,7 @@ func (l listing[K, V]) explainCursorMismatch(ctx context.Context, e *engine.Engi
 		return failure.ErrFenced
 	}
 	for _, id := range schema.ListDroppedIndexes(c, nil) {
-		if scan, err := query.getScan(catalog.Layout{Prefix: catalog.GetEntryPrefix(id)}, l.encodePrefix); err == nil && e.GetReader().MatchesCursor(scan, cursor) {
+		if scan, err := query.getScan(catalog.Layout{Prefix: catalog.GetEntryPrefix(id)}, l.queries); err == nil && e.GetReader().MatchesCursor(scan, cursor) {
 			return fmt.Errorf("%w: cursor belongs to an index that has been dropped; start the listing again", ledger.ErrHistoryUnavailable)
 		}
 	}

@@ -9,12 +9,12 @@ import (
 )
 
 // checkPutOver puts written over the JSON text stored. An empty expected text means that the put is refused.
-func checkPutOver[V any](t *testing.T, name, stored string, written V, expected string) {
+func checkPutOver[V any](t *testing.T, name, stored string, written V, expected string, options ...table.Option) {
 	t.Helper()
 	t.Run(name, func(t *testing.T) {
 		db := ledgertest.OpenDatabase(t)
 		requireSuccess(t, putValue(t, db, accountTexts, stored))
-		if err := putValue(t, db, table.NewTable[string, V]("accounts"), written); expected == "" {
+		if err := putValue(t, db, table.NewTable[string, V]("accounts", options...), written); expected == "" {
 			requireError(t, err, table.ErrSchemaMismatch)
 		} else {
 			requireSuccess(t, err)
@@ -23,6 +23,14 @@ func checkPutOver[V any](t *testing.T, name, stored string, written V, expected 
 			t.Errorf("text=%s, expected %s", text, cmp.Or(expected, stored))
 		}
 	})
+}
+
+// checkPutNeedsVersion requires that the put is refused, unless a schema version names changedPaths.
+func checkPutNeedsVersion[V any](t *testing.T, name, stored string, written V, expected string, changedPaths ...string) {
+	t.Helper()
+	checkPutOver(t, name, stored, written, "")
+	checkPutOver(t, name+" with a version for another field", stored, written, "", table.WithSchemaVersion(1, "Other"))
+	checkPutOver(t, name+" with a version", stored, written, expected, table.WithSchemaVersion(1, changedPaths...))
 }
 
 func TestPutKeepsUnknownFieldsOfOmittedStruct(t *testing.T) {
@@ -69,7 +77,7 @@ func TestPutSelectsUnknownFieldsByPath(t *testing.T) {
 		Team struct{ ID string }
 	}
 	checkPutOver(t, "omitted field", `{"name":"","Team":{"ID":"","name":"a"}}`, member{Name: "b"}, `{"Name":"b","Team":{"ID":"","name":"a"}}`)
-	checkPutOver(t, "former name", `{"Level":1,"plan":{"Level":"free"}}`, account{Plan: &renamedPlan{"paid"}}, `{"Level":1,"plan":{"Tier":"paid"}}`)
+	checkPutNeedsVersion(t, "former name", `{"Level":1,"plan":{"Level":"free"}}`, account{Plan: &renamedPlan{"paid"}}, `{"Level":1,"plan":{"Tier":"paid"}}`, "Plan.Level")
 }
 
 func TestPutKeepsDetailInContainersWithoutStruct(t *testing.T) {

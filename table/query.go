@@ -27,11 +27,12 @@ type Position string
 
 // Query selects records by their key, the stream of a Log or the value of an
 // Index. Empty fields do not restrict it. Each tuple has the first elements of
-// such a key, or all of them.
+// such a key, or all of them. Numbers are converted as in tuple.Codec.EncodePrefix.
 type Query struct {
 	// Prefix selects the keys that start with its elements.
 	Prefix tuple.Tuple
 	// Start is the lowest key selected. End, and the keys that start with it, are not selected.
+	// Both include the elements of Prefix: a bound outside it gives ledger.ErrInvalidArgument.
 	Start, End tuple.Tuple
 	// Since and Until select the events of a Log whose commit time, Timestamp.GetTime, is in
 	// [Since, Until). Each stream takes two seeks, whatever its length. The order is by stream, then by time.
@@ -51,18 +52,34 @@ type Page[K, V any] struct {
 	Cursor string
 }
 
-func (q Query) getScan(l catalog.Layout, encodePrefix func(tuple.Tuple) (string, error)) (read.Scan, error) {
+// queryCodec encodes the tuples of a Query, as tuple.Codec does.
+type queryCodec interface {
+	EncodePrefix(tuple.Tuple) (string, error)
+	EncodeBound(tuple.Tuple) (string, error)
+}
+
+func (q Query) getScan(l catalog.Layout, codec queryCodec) (read.Scan, error) {
 	if q.getInterval() != nil && l.Interval == nil {
 		return read.Scan{}, fmt.Errorf("%w: the query has Since or Until, and the collection is not a log", ledger.ErrInvalidArgument)
 	}
 	var bounds [3]string
+	var prefix string
 	for index, elements := range [...]tuple.Tuple{q.Prefix, q.Start, q.End} {
-		encoded, err := encodePrefix(elements)
+		encodeTuple := codec.EncodeBound
+		if index == 0 {
+			encodeTuple = codec.EncodePrefix
+		}
+		encoded, err := encodeTuple(elements)
 		if err != nil {
 			return read.Scan{}, err
 		}
 		if len(encoded) > ledger.MaxKeySize {
 			return read.Scan{}, fmt.Errorf("%w: a bound of the query has %d bytes, the limit is %d", ledger.ErrTooLarge, len(encoded), ledger.MaxKeySize)
+		}
+		if index == 0 {
+			prefix = encoded
+		} else if len(elements) > 0 && !strings.HasPrefix(encoded, prefix) {
+			return read.Scan{}, fmt.Errorf("%w: the bound %v of the query is outside its Prefix %v; Start and End include the elements of Prefix", ledger.ErrInvalidArgument, elements, q.Prefix)
 		}
 		bounds[index] = l.MakeKey(encoded)
 	}

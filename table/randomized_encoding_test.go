@@ -56,7 +56,8 @@ func TestRandomizedEncodingKeepsUnknownFieldBesideFormerName(t *testing.T) {
 		Plan  renamedPlan
 	}
 	requireSuccess(t, putValue(t, db, accountTexts, `{"Token":"n:","Plan":{"Level":"free","x":1},"y":2}`))
-	requireSuccess(t, putValue(t, db, table.NewTable[string, account]("accounts"), account{Plan: renamedPlan{"paid"}}))
+	requireError(t, putValue(t, db, table.NewTable[string, account]("accounts"), account{Plan: renamedPlan{"paid"}}), table.ErrSchemaMismatch)
+	requireSuccess(t, putValue(t, db, table.NewTable[string, account]("accounts", table.WithSchemaVersion(1, "Plan.Level")), account{Plan: renamedPlan{"paid"}}))
 	text := requireResult(accountTexts.LoadRecord(t.Context(), db, "key"))(t).Value
 	if !strings.Contains(text, `"Plan":{"Tier":"paid","x":1}`) || !strings.Contains(text, `"y":2`) {
 		t.Errorf("text=%s, expected x and y, and no Level", text)

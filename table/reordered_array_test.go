@@ -81,12 +81,9 @@ func TestPutKeepsUnknownFieldsWithTheirElementInAnyOrder(t *testing.T) {
 		for _, written := range []string{"abc", "ab", "ac", "bc", "b", ""} {
 			checkPutOver(t, stored+" to "+written, formatElements(stored), nameSet(strings.Split(written, "")), formatElements(written))
 		}
-		titled, expected := `{"Title":"old","Names":`+formatElements(stored)+`}`, ""
-		checkPutOver(t, stored+" with a title", titled, titledSet{"new", nameSet{"a", "b", "c"}}, `{"Names":`+formatElements(stored)+`,"Title":"new"}`)
-		if stored == "abc" {
-			expected = `{"Names":` + formatElements("ab") + `,"Title":"new"}`
-		}
-		checkPutOver(t, stored+" with a title and a removal", titled, titledSet{"new", nameSet{"a", "b"}}, expected)
+		titled := `{"Title":"old","Names":` + formatElements(stored) + `}`
+		checkPutOver(t, stored+" with a title", titled, titledSet{"new", nameSet{"a", "b", "c"}}, `{"Names":`+formatElements("abc")+`,"Title":"new"}`)
+		checkPutOver(t, stored+" with a title and a removal", titled, titledSet{"new", nameSet{"a", "b"}}, `{"Names":`+formatElements("ab")+`,"Title":"new"}`)
 	}
 }
 
@@ -95,13 +92,13 @@ func TestPutDropsNoElementThatItsTypeJoinsOrSkips(t *testing.T) {
 	checkPutOver(t, "joined", joined, nameSet{"a", "b"}, joined)
 	checkPutOver(t, "joined and changed", joined, nameSet{"a", "c"}, ``)
 	checkPutOver(t, "duplicate", duplicated, nameSet{"a", "b"}, duplicated)
-	checkPutOver(t, "duplicate beside a change", duplicated, nameSet{"a", "c"}, `[{"Name":"a"},{"Name":"c"},{"Name":"a"}]`)
-	checkPutOver(t, "removed duplicate", duplicated, nameSet{"b"}, `[{"Name":"b"}]`)
+	checkPutNeedsVersion(t, "duplicate beside a change", duplicated, nameSet{"a", "c"}, `[{"Name":"a"},{"Name":"c"}]`, "[]")
+	checkPutNeedsVersion(t, "removed duplicate", duplicated, nameSet{"b"}, `[{"Name":"b"}]`, "")
 	checkPutOver(t, "skipped first", skipped, nameSet{"a"}, skipped)
 	checkPutOver(t, "skipped first and changed", skipped, nameSet{"b"}, ``)
 	type nameSets = map[string]nameSet
 	checkPutOver(t, "skipped in a removed map element", `{"k":`+skipped+`}`, nameSets{}, `{}`)
-	checkPutOver(t, "skipped last", `[{"Name":"a"},{"ID":1}]`, nameSet{"b"}, `[{"Name":"b"},{"ID":1}]`)
+	checkPutNeedsVersion(t, "skipped last", `[{"Name":"a"},{"ID":1}]`, nameSet{"b"}, `[{"Name":"b"}]`, "[]")
 	checkPutOver(t, "skipped beside an addition", `[{"Name":"a"},{"ID":1}]`, nameSet{"a", "b"}, ``)
 	type point struct {
 		Coordinates [2]int `json:",omitzero"`
@@ -167,15 +164,15 @@ func TestPutKeepsValueThatItsTypeDecodesAsAnother(t *testing.T) {
 	type names = map[string]shortName
 	checkPutOver(t, "string", `{"a":{"Name":"n","x":1}}`, names{"a": "n", "b": "m"}, `{"a":{"Name":"n","x":1},"b":"m"}`)
 	checkPutOver(t, "changed string", `{"a":{"Name":"n","x":1}}`, names{"a": "m"}, ``)
-	checkPutOver(t, "former form", `{"a":{"Name":"n"},"b":{"Name":"n"}}`, names{"a": "n", "b": "m"}, `{"a":"n","b":"m"}`)
+	checkPutNeedsVersion(t, "former form", `{"a":{"Name":"n"},"b":{"Name":"n"}}`, names{"a": "n", "b": "m"}, `{"a":"n","b":"m"}`, "*")
 	largeArray := "[" + strings.Repeat(`{"Name":"a"},`, 1000)
-	checkPutOver(t, "large former form", largeArray+`{"Name":"a"}]`, wrappedNames{}, `{"Names":null}`)
+	checkPutNeedsVersion(t, "large former form", largeArray+`{"Name":"a"}]`, wrappedNames{}, `{"Names":null}`, "")
 	checkPutOver(t, "large former form with an unknown field", largeArray+`{"x":1}]`, wrappedNames{}, ``)
 }
 
-func TestPutKeepsUnchangedArrayWhoseElementsCannotBeIdentified(t *testing.T) {
+func TestPutIdentifiesElementWithOtherEscapes(t *testing.T) {
 	const names = `[{"Name":"\u0061","x":1}]`
-	checkPutOver(t, "escaped", `{"Title":"old","Names":`+names+`}`, titledSet{"new", nameSet{"a"}}, `{"Names":`+names+`,"Title":"new"}`)
+	checkPutOver(t, "escaped", `{"Title":"old","Names":`+names+`}`, titledSet{"new", nameSet{"a"}}, `{"Names":[{"Name":"a","x":1}],"Title":"new"}`)
 }
 
 // inheritedNames gives an element without a name that of the first one.

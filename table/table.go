@@ -38,7 +38,8 @@ func NewTableWithCodec[K, V any](name string, codec Codec[V], options ...Option)
 	t.declaration = catalog.NewTableDeclaration(records.Layout, records.name, records.keys.GetElementTypes())
 	t.declaration.ComputeValues, t.declaration.BuildIndexIfEmpty = t.computeValues, schema.BuildIndexIfEmpty
 	if mayHaveUnknownFields(reflect.TypeFor[V]()) {
-		t.declaration.RestoreFields = func(stored, next []byte) ([]byte, error) { return restoreUnknownFields(codec, stored, next) }
+		t.declaration.Values = newValueSchema(codec)
+		t.declaration.Values.Version, t.declaration.Values.Changes = records.options.schemaVersion, records.options.schemaChanges
 	}
 	return t
 }
@@ -83,14 +84,14 @@ func (t *Table[K, V]) InsertRecord(tx *ledger.Tx, key K, value V) {
 }
 
 // PutRecord stores a record, whether or not key has one. It keeps the JSON fields of the
-// old record that V lacks, or fails the commit with ErrSchemaMismatch if they are in an
-// array element that it changes or in a record that V cannot decode. If the table has an index or V has
+// old record that V lacks, or fails the commit with ErrSchemaMismatch if it could lose any other
+// part of that record, as after a change of notation without WithSchemaVersion. If the table has an index or V has
 // fields or elements other than bytes, the transaction reads the old record, and so conflicts with other writes to it.
 func (t *Table[K, V]) PutRecord(tx *ledger.Tx, key K, value V) {
 	t.addWrite(tx, head.OperationPut, key, value, false)
 }
 
-// ReplaceRecord is PutRecord that discards the fields that V lacks. It reads the
+// ReplaceRecord is PutRecord that discards the fields that V lacks, and the schema version. It reads the
 // old record only if the table has, or has had, an index.
 func (t *Table[K, V]) ReplaceRecord(tx *ledger.Tx, key K, value V) {
 	t.addWrite(tx, head.OperationPut, key, value, true)

@@ -108,7 +108,7 @@ func checkListPuts(t *testing.T, s shape, filter listFilter, elements []listElem
 			continue // The type cannot hold this value.
 		}
 		next := getKnownPart(codec, []byte(strings.Replace(formatRecord(formatListElements(written, false)), `"ID":"a"`, `"ID":"b"`, 1)))
-		merged, err := restoreUnknownFields(codec, []byte(stored), next)
+		merged, err := codec.mergePut(stored, next)
 		if err != nil {
 			if slices.Equal(written, visible) || !hasUnreadPart {
 				t.Fatalf("%s: stored=%s next=%s: %v, expected no refusal", s.name, stored, next, err)
@@ -116,7 +116,7 @@ func checkListPuts(t *testing.T, s shape, filter listFilter, elements []listElem
 			continue
 		}
 		// A pointer to a nil slice is written as null, which decodes as a nil pointer.
-		hasNextValue := slices.Equal(getKnownPart(codec, merged), next) || hasEqualValue(codec, merged, next)
+		hasNextValue := slices.Equal(getKnownPart(codec, merged), next) || codec.getSchema().HasEqualValue(string(merged), string(next))
 		if !hasNextValue || !strings.Contains(string(merged), `"Unknown":1`) {
 			t.Fatalf("%s: stored=%s next=%s merged=%s, expected the value of next with the field Unknown", s.name, stored, next, merged)
 		}

@@ -7,6 +7,9 @@ import (
 	"slices"
 	"strings"
 	"testing"
+
+	"github.com/nuvola-fleet/ledger/internal/format/jsontype"
+	"github.com/nuvola-fleet/ledger/internal/format/recordvalue"
 )
 
 // shape is a type of an older release, and a value of it that a newer release has stored.
@@ -42,6 +45,22 @@ func (c shapeCodec) DecodeValue(data []byte) (any, error) {
 		id.SetString(rand.Text())
 	}
 	return value.Interface(), err
+}
+
+func (c shapeCodec) getSchema() *recordvalue.Schema {
+	schema := newValueSchema(c)
+	schema.Type = jsontype.NewType(c.valueType)
+	return schema
+}
+
+func (c shapeCodec) mergePut(stored string, next []byte) ([]byte, error) {
+	merged, err := c.getSchema().MergePut(stored, string(next))
+	return []byte(merged), err
+}
+
+func getKnownPart(codec shapeCodec, data []byte) []byte {
+	known, _ := codec.getSchema().ReencodeValue(string(data))
+	return []byte(known)
 }
 
 // listEnclosingShapes returns each struct with a field that contains inner.
@@ -121,7 +140,7 @@ func checkShape(t *testing.T, s shape, generatesID, isRandomized bool) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		merged, err := restoreUnknownFields(codec, []byte(s.stored), next)
+		merged, err := codec.mergePut(s.stored, next)
 		isChanged := depth < s.structCount-1 && (depth >= 0 || !generatesID)
 		if err != nil {
 			isElementAmbiguous := hasElement && (isChanged || isRandomized)
@@ -132,7 +151,7 @@ func checkShape(t *testing.T, s shape, generatesID, isRandomized bool) {
 			}
 			continue
 		}
-		if count := strings.Count(string(merged), `"Unknown":1`); count != expectedCount || !hasEqualValue(exactCodec, merged, next) {
+		if count := strings.Count(string(merged), `"Unknown":1`); count != expectedCount || !exactCodec.getSchema().HasEqualValue(string(merged), string(next)) {
 			t.Errorf("%s: stored=%s next=%s merged=%s, expected the value of next with %d unknown fields", s.name, s.stored, next, merged, expectedCount)
 		}
 	}

@@ -3,6 +3,7 @@ package table_test
 import (
 	"cmp"
 	"encoding/json"
+	"strings"
 	"testing"
 
 	"github.com/nuvola-fleet/ledger"
@@ -43,7 +44,6 @@ func TestPutKeepsUnknownFields(t *testing.T) {
 		"removed parent":    {`{"owner":{"x":1}}`, `{}`, `{}`},
 		"map":               {`{"teams":{"a":{"x":1},"A":{"x":2}}}`, `{"teams":{"a":{},"c":{}}}`, `{"teams":{"a":{"x":1},"c":{}}}`},
 		"letter case":       {`{"NAME":"a","Owner":{"x":1}}`, `{"name":"b","owner":{}}`, `{"name":"b","owner":{"x":1}}`},
-		"former name":       {`{"plan":{"Level":"free","x":1}}`, `{"plan":{"Tier":"paid"}}`, `{"plan":{"Tier":"paid","x":1}}`},
 		"moved element":     {`{"members":[{"name":"a","x":1}]}`, `{"members":[{"name":"b"},{"name":"a"}]}`, `{"members":[{"name":"b"},{"name":"a","x":1}]}`},
 		"removed element":   {`{"members":[{"name":"a","x":1},{"name":"b","x":2}]}`, `{"members":[{"name":"b"}]}`, `{"members":[{"name":"b","x":2}]}`},
 		"equal elements":    {`{"members":[{"x":1},{"x":2}]}`, `{"members":[{},{}]}`, `{"members":[{"x":1},{"x":2}]}`},
@@ -65,6 +65,10 @@ func TestPutKeepsUnknownFields(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestPutDropsFormerNameOnlyWithVersion(t *testing.T) {
+	checkPutNeedsVersion(t, "former name", `{"plan":{"Level":"free","x":1}}`, account{Plan: &renamedPlan{"paid"}}, `{"plan":{"Tier":"paid","x":1}}`, "Plan.Level")
 }
 
 func TestReplacementDiscardsUnknownFields(t *testing.T) {
@@ -99,6 +103,10 @@ func TestPutDropsNoExplicitZeroOfElement(t *testing.T) {
 	} {
 		stored := "[{" + members + "}]"
 		checkPutOver(t, "unchanged "+members, stored, []element{{Name: "a"}}, stored)
-		checkPutOver(t, "changed "+members, stored, []element{{Name: "b"}}, ``)
+		expected := strings.Replace(stored, `"a"`, `"b"`, 1)
+		if strings.Contains(members, `"x"`) {
+			expected = ""
+		}
+		checkPutOver(t, "changed "+members, stored, []element{{Name: "b"}}, expected)
 	}
 }

@@ -78,7 +78,7 @@ func (c *UntypedCollection) GetIndex(name string) (*UntypedIndex, error) {
 	info, records := c.Info.Indexes[position], c.listing.records
 	d := catalog.ParseDefinition(info)
 	d.Table = catalog.NewTableDeclaration(records.Layout, records.name, c.Info.KeyTypes)
-	return &UntypedIndex{listing[tuple.Tuple, []byte]{records, d, untypedKeys(d.ValueTypes).EncodePrefix}, info}, nil
+	return &UntypedIndex{listing[tuple.Tuple, []byte]{records, d, indexQueryCodec{untypedKeys(d.ValueTypes), d}}, info}, nil
 }
 
 // untypedKeys is the keyCodec of tuples with these element types.
@@ -97,6 +97,8 @@ func (k untypedKeys) EncodeKey(key tuple.Tuple) string {
 func (k untypedKeys) EncodePrefix(prefix tuple.Tuple) (string, error) {
 	return tuple.EncodePrefix(prefix, k)
 }
+
+func (k untypedKeys) EncodeBound(bound tuple.Tuple) (string, error) { return k.EncodePrefix(bound) }
 
 func (k untypedKeys) checkKey(key tuple.Tuple) error {
 	encoded, err := k.EncodePrefix(key)

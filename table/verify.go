@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"github.com/nuvola-fleet/ledger"
+	"github.com/nuvola-fleet/ledger/internal/catalog"
 	"github.com/nuvola-fleet/ledger/internal/engine"
 	"github.com/nuvola-fleet/ledger/internal/jobs/recordremoval"
 	"github.com/nuvola-fleet/ledger/internal/jobs/schema"
@@ -38,9 +39,13 @@ type VerifyReport = tabletype.VerifyReport
 // The usual cause of a fault is an index function that changed without WithVersion.
 // To repair an index, drop and build it.
 func (t *Table[K, V]) VerifyIndexes(ctx context.Context, db *ledger.DB) (VerifyReport, error) {
+	return verifyIndexes(ctx, db, t.declaration, nil)
+}
+
+func verifyIndexes(ctx context.Context, db *ledger.DB, table *catalog.TableDeclaration, isSkipped func(*catalog.BoundIndex) bool) (VerifyReport, error) {
 	var v *schema.Verification
 	err := recordremoval.RunScanningOperation(ctx, engine.UnwrapHandle(db), "verify_indexes", func(ctx context.Context) error {
-		v = &schema.Verification{Engine: engine.UnwrapHandle(db), Table: t.declaration}
+		v = &schema.Verification{Engine: engine.UnwrapHandle(db), Table: table, IsSkipped: isSkipped}
 		return v.VerifyTable(ctx)
 	})
 	if err != nil {

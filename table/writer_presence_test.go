@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/nuvola-fleet/ledger"
-	"github.com/nuvola-fleet/ledger/internal/lab/knownbug"
 	"github.com/nuvola-fleet/ledger/table"
 )
 
@@ -55,13 +54,16 @@ func TestBuildWaitsForOlderInstanceWithAnyKindOfCall(t *testing.T) {
 	}
 }
 
-func TestBuildWaitsForIdleOlderInstance(t *testing.T) {
+// docs/limits.md: a build does not wait for an idle instance.
+func TestIdleOlderInstanceIsRefusedAfterBuild(t *testing.T) {
 	runDeployment(t, 2, func(t *testing.T, d deployment) {
-		bug := knownbug.ExpectFailure(t, "build-overlooks-older-instance")
-		if err := buildBesideOlderInstance(t, d, func(context.Context, *ledger.DB) error { return nil }); err == nil {
-			bug.Errorf("BuildIndex has succeeded, expected it to wait for the older instance")
-		} else {
-			requireError(t, err, table.ErrIndexNotReady)
-		}
+		var older *ledger.DB
+		requireSuccess(t, buildBesideOlderInstance(t, d, func(_ context.Context, db *ledger.DB) error {
+			older = db
+			return nil
+		}))
+		requireError(t, newSchema().putAgent(t, older, secondKey, agent{Name: "bob"}), table.ErrSchemaMismatch)
+		requireError(t, getError(newSchema().agents.LoadRecord(t.Context(), older, secondKey)), ledger.ErrNotFound)
+		newSchema("name").requireConsistentIndexes(t, d.openDatabase(), 1)
 	})
 }

@@ -33,9 +33,15 @@ func (c *Codec[K]) EncodeKey(value K) string {
 	return string(appendFields(buffer[:0], c.fields, reflect.ValueOf(&value).Elem()))
 }
 
-// EncodePrefix is EncodeTuple that also fails unless prefix has the types of K's first elements.
+// EncodePrefix is EncodeTuple that also fails unless prefix has the types of K's first elements. It converts
+// between integers and floats where that is exact, and rounds a number for a float32 as an assignment of a constant does.
 func (c *Codec[K]) EncodePrefix(prefix Tuple) (string, error) {
-	return EncodePrefix(prefix, c.GetElementTypes())
+	return encodeConverted(prefix, c.fields, false)
+}
+
+// EncodeBound is EncodePrefix for the start or end of a range. It accepts bytes of any length for a byte array.
+func (c *Codec[K]) EncodeBound(bound Tuple) (string, error) {
+	return encodeConverted(bound, c.fields, true)
 }
 
 // DecodeKey reads what EncodeKey wrote. It fails with ledger.ErrInvalidArgument if key does not fit K.
@@ -59,6 +65,8 @@ func (c *Codec[K]) DecodeKey(key string) (K, error) {
 type field struct {
 	kind kind
 	path []int
+	// goType is nil in a stored schema.
+	goType reflect.Type
 }
 
 func (f field) selectValue(root reflect.Value) reflect.Value {
@@ -100,7 +108,7 @@ func listFields(valueType reflect.Type, path []int) (fields []field, err error) 
 		return nil, fmt.Errorf("%w: nil cannot be part of a key", failure.ErrInvalidArgument)
 	}
 	if elementKind, isElement := findKind(valueType); isElement {
-		return []field{{elementKind, path}}, nil
+		return []field{{elementKind, path, valueType}}, nil
 	}
 	if valueType.Kind() != reflect.Struct {
 		return nil, fmt.Errorf("%w: type %v cannot be part of a key", failure.ErrInvalidArgument, valueType)

@@ -14,7 +14,6 @@ package tuple
 import (
 	"fmt"
 	"reflect"
-	"slices"
 	"strings"
 
 	"github.com/nuvola-fleet/ledger/internal/base/failure"
@@ -29,40 +28,48 @@ type TextPrefix string
 
 // EncodeTuple returns the key of t. It fails with ledger.ErrInvalidArgument for an element of an unsupported type.
 func EncodeTuple(t Tuple) (string, error) {
-	key, _, err := encodeTuple(t)
-	return key, err
+	values, fields, err := listValues(t)
+	return encodeValues(t, values, fields), err
 }
 
-// EncodePrefix is EncodeTuple that also fails unless the elements of prefix have
-// the first of types, which are as in Codec.GetElementTypes.
+// EncodePrefix is EncodeTuple that also fails unless the elements of prefix have the first of types,
+// which are as in Codec.GetElementTypes. It converts between integers and floats where that is exact.
 func EncodePrefix(prefix Tuple, types []string) (string, error) {
-	key, fields, err := encodeTuple(prefix)
-	if err != nil {
-		return "", err
+	targets := make([]field, len(types))
+	for index, name := range types {
+		targets[index].kind = kind(name)
 	}
-	if found := listKinds(fields); !slices.Equal(found, types[:min(len(found), len(types))]) {
-		return "", fmt.Errorf("%w: a tuple of types %v is not a prefix of a key of types %v", failure.ErrInvalidArgument, found, types)
-	}
-	return key, nil
+	return encodeConverted(prefix, targets, false)
 }
 
-func encodeTuple(t Tuple) (string, []field, error) {
-	var key []byte
-	var allFields []field
+// listValues returns the elements of t, with the fields of each struct in its place, and their types.
+func listValues(t Tuple) (values []reflect.Value, allFields []field, err error) {
 	for index, element := range t {
-		if prefix, isPrefix := element.(TextPrefix); isPrefix {
-			if index != len(t)-1 {
-				return "", nil, fmt.Errorf("%w: element %d of the tuple is a TextPrefix and is not the last", failure.ErrInvalidArgument, index)
-			}
-			return string(appendEscaped(append(key, tagString), string(prefix))), append(allFields, field{kind: kindString}), nil
+		if _, isPrefix := element.(TextPrefix); isPrefix && index != len(t)-1 {
+			return nil, nil, fmt.Errorf("%w: element %d of the tuple is a TextPrefix and is not the last", failure.ErrInvalidArgument, index)
 		}
 		fields, err := listFields(reflect.TypeOf(element), nil)
 		if err != nil {
-			return "", nil, fmt.Errorf("element %d of the tuple: %w", index, err)
+			return nil, nil, fmt.Errorf("element %d of the tuple: %w", index, err)
 		}
-		key, allFields = appendFields(key, fields, reflect.ValueOf(element)), append(allFields, fields...)
+		for _, f := range fields {
+			values = append(values, f.selectValue(reflect.ValueOf(element)))
+		}
+		allFields = append(allFields, fields...)
 	}
-	return string(key), allFields, nil
+	return values, allFields, nil
+}
+
+// encodeValues returns the key of the values of t, which have the kinds of the first of fields.
+func encodeValues(t Tuple, values []reflect.Value, fields []field) string {
+	var key []byte
+	for index, value := range values {
+		if prefix, isPrefix := t[len(t)-1].(TextPrefix); isPrefix && index == len(values)-1 {
+			return string(appendEscaped(append(key, tagString), string(prefix)))
+		}
+		key = appendValue(key, fields[index].kind, value)
+	}
+	return string(key)
 }
 
 // DecodeTuple returns the elements of key as values of type string, []byte, bool,

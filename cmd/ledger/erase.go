@@ -189,7 +189,7 @@ func newTableEraseCommand() *cobra.Command {
 		case isLog:
 			return eraseEvents(command, db, collection, elements, positions)
 		}
-		key, err := parseKey(elements, collection.Info.KeyTypes)
+		key, err := parseStoredKey(command, db, collection, elements)
 		if err != nil {
 			return err
 		}
@@ -224,7 +224,7 @@ func eraseEvents(command *cobra.Command, db *ledger.DB, log *table.UntypedCollec
 			return formatCount(len(selected), "event") + " of " + log.Info.Name, nil
 		}, func(ctx context.Context) error { return log.EraseEvents(ctx, db, selected, getJobOption(command)) }}.confirmAndErase(command)
 	}
-	stream, err := parseKey(elements, log.Info.KeyTypes)
+	stream, err := parseStoredKey(command, db, log, elements)
 	if err != nil {
 		return err
 	}

@@ -14,7 +14,7 @@ import (
 
 // TestMain puts the test binary on PATH as the command ledger.
 func TestMain(m *testing.M) {
-	testscript.Main(m, map[string]func(){"ledger": main, "write-tables": writeTables})
+	testscript.Main(m, map[string]func(){"ledger": main, "write-tables": writeTables, "write-plans": writePlans})
 }
 
 func TestDataCommandsOnFileStore(t *testing.T) {

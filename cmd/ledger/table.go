@@ -36,6 +36,7 @@ time is in RFC 3339. A string that starts with a double quote is a Go string lit
 	command.AddGroup(&cobra.Group{ID: dataGroupID, Title: "Commands:"})
 	command.AddCommand(newTableListCommand(), newTableGetCommand(), newTableScanCommand(), newTableLookupCommand(), newTableHistoryCommand(), newTableExportCommand())
 	command.AddCommand(newTableEraseCommand(), newTableEraseParentCommand(), newTableDropIndexCommand())
+	command.AddCommand(newTableBuildIndexCommand(), newTableVerifyCommand())
 	command.AddCommand(newTableExportParentCommand(), newTableImportParentCommand(), newTableRestoreParentCommand(), newTableDeleteParentCommand())
 	return command
 }
@@ -118,7 +119,7 @@ func newTableGetCommand() *cobra.Command {
 		Short:   "Print the value of a record or counter",
 		Example: "  ledger table get orgs/members acme ada --as-of 2026-12-31T09:30:00Z",
 	}, &printsJSON, nil, func(command *cobra.Command, db *ledger.DB, collection *table.UntypedCollection, elements []string) error {
-		key, err := parseKey(elements, collection.Info.KeyTypes)
+		key, err := parseStoredKey(command, db, collection, elements)
 		if err != nil {
 			return err
 		}
@@ -173,6 +174,9 @@ func newTableScanCommand() *cobra.Command {
 		if query.Prefix, err = parsePrefix(elements, types); err != nil {
 			return err
 		}
+		if err := resolveFloats(command, db, source, query.Prefix, asOf.getReadOptions()...); err != nil {
+			return err
+		}
 		return writeRecords(command.OutOrStdout(), listRecords(command.Context(), db, source, query, asOf.getReadOptions()), collection.Info.Kind, printsJSON)
 	})
 	flags := command.Flags()
@@ -193,7 +197,7 @@ func newTableLookupCommand() *cobra.Command {
 	command := newCollectionCommand(&cobra.Command{
 		Use:     "lookup NAME INDEX VALUE...",
 		Short:   "List the records that have a value in an index",
-		Long:    "List the records that have a value in an index. VALUE is the result of the index function.\nThe exit status is 1 if no record has it.",
+		Long:    "List the records that have a value in an index. A declared index applies its transforms to\nVALUE. For a function index, VALUE is the result of the function.\nThe exit status is 1 if no record has it.",
 		Example: "  ledger table lookup orgs/members email ada@acme.test",
 	}, &printsJSON, []string{"INDEX"}, func(command *cobra.Command, db *ledger.DB, collection *table.UntypedCollection, operands []string) error {
 		index, err := getIndex(collection, operands[0])
@@ -201,6 +205,9 @@ func newTableLookupCommand() *cobra.Command {
 			return err
 		}
 		if query.Prefix, err = parseKey(operands[1:], index.Info.GetValueTypes()); err != nil {
+			return err
+		}
+		if err := resolveFloats(command, db, index, query.Prefix, asOf.getReadOptions()...); err != nil {
 			return err
 		}
 		if index.Info.IsUnique() && query.Limit == 0 {
@@ -226,7 +233,7 @@ func newTableHistoryCommand() *cobra.Command {
 		Short:   "List the versions of a record or counter, oldest first",
 		Example: "  ledger table history orgs/members acme ada --reverse --limit 5",
 	}, &printsJSON, nil, func(command *cobra.Command, db *ledger.DB, collection *table.UntypedCollection, elements []string) error {
-		key, err := parseKey(elements, collection.Info.KeyTypes)
+		key, err := parseStoredKey(command, db, collection, elements)
 		if err != nil {
 			return err
 		}

@@ -148,6 +148,9 @@ func (w *watcher) followChanges(ctx context.Context, db *ledger.DB, elements []s
 		return err
 	}
 	prefix, err := parsePrefix(elements, collection.Info.KeyTypes)
+	if err == nil {
+		err = resolveFloats(w.command, db, collection, prefix)
+	}
 	if err != nil {
 		return err
 	}

@@ -27,7 +27,7 @@ type (
 var (
 	orgs    = table.NewGroup[string]("orgs")
 	members = table.NewTable[memberKey, member]("members", table.InGroup(orgs))
-	_       = table.NewUniqueIndex(members, "email", func(_ memberKey, m member) string { return m.Email })
+	_       = table.DeclareUniqueIndex[string](members, "email", table.OnField("Email"))
 	audit   = table.NewLog[string, auditEvent]("audit", table.InGroup(orgs))
 	seats   = table.NewCounter[string]("seats", table.InGroup(orgs))
 )

@@ -5,11 +5,13 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/nuvola-fleet/ledger"
 	"github.com/nuvola-fleet/ledger/internal/engine"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
+	"github.com/nuvola-fleet/ledger/internal/format/recordvalue"
 	"github.com/nuvola-fleet/ledger/internal/format/tree"
 	"github.com/nuvola-fleet/ledger/internal/read"
 	"github.com/nuvola-fleet/ledger/table/tabletype"
@@ -29,8 +31,12 @@ func GetEntryPrefix(indexID uint64) string {
 }
 
 func (c *Catalog) bindStoredIndex(d *IndexDeclaration, stored *StoredIndex) (*BoundIndex, error) {
-	if definition := d.GetDefinition(); definition != stored.Definition {
-		return nil, fmt.Errorf("%w: %v is declared as %q and stored as %q; drop it, or declare it under a new name", ErrSchemaMismatch, d, definition, stored.Definition)
+	if !d.matchesDefinition(stored.Definition) {
+		advice := "drop it, or declare it under a new name"
+		if stored.Definition == d.getFunctionDefinition() {
+			advice = "if its fields have the results of its former function, declare it WithFunctionConversion; otherwise " + advice
+		}
+		return nil, fmt.Errorf("%w: %v is declared as %q and stored as %q; %s", ErrSchemaMismatch, d, d.GetDefinition(), stored.Definition, advice)
 	}
 	return &BoundIndex{d, Layout{Prefix: GetEntryPrefix(stored.ID)}, stored, c}, nil
 }
@@ -149,15 +155,38 @@ func (d *TableDeclaration) ComputeEntries(indexes []*BoundIndex, record tree.Ent
 	if record.IsTombstone() || len(indexes) == 0 {
 		return nil, nil
 	}
-	values, err := d.ComputeValues(record, indexes)
-	if err != nil {
-		return nil, err
+	var functionIndexes []*BoundIndex
+	for _, index := range indexes {
+		if definition := index.Stored.Conversion.Definition; definition != "" && definition != index.GetDefinition() {
+			return nil, fmt.Errorf("%w: %v is being converted to %q; BuildIndex with that declaration finishes the conversion", ErrSchemaMismatch, index.IndexDeclaration, definition)
+		}
+		if index.Fields == nil {
+			functionIndexes = append(functionIndexes, index)
+		}
+	}
+	var functionValues [][]string
+	if len(functionIndexes) > 0 {
+		if functionValues, err = d.ComputeValues(record, functionIndexes); err != nil {
+			return nil, err
+		}
 	}
 	recordKey := d.GetTupleKey(record.Key)
-	for position, index := range indexes {
-		entries = index.AppendEntries(entries, recordKey, values[position])
+	value, _ := recordvalue.CutVersion(record.Value)
+	for _, index := range indexes {
+		var values []string
+		if index.Fields == nil {
+			values, functionValues = functionValues[0], functionValues[1:]
+		} else if values, err = index.Fields.ComputeValues(recordKey, value, index.IsSparse); err != nil {
+			return nil, fmt.Errorf("%w: record %v does not fit %v: %w", ErrSchemaMismatch, DescribeKey(recordKey), index.IndexDeclaration, err)
+		}
+		entries = index.AppendEntries(entries, recordKey, values)
 	}
 	return entries, nil
+}
+
+// HasStoredFields reports whether the catalog proves that x computes the values that its entries have.
+func (x *BoundIndex) HasStoredFields() bool {
+	return strings.Contains(x.Stored.Definition, fieldsSeparator)
 }
 
 // AppendEntries appends the entries of the record with the tuple key RecordKey and the encoded values.

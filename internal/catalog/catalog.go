@@ -59,7 +59,7 @@ type DroppedIndex struct {
 }
 
 func (t *StoredTable) WasDropped(d *IndexDeclaration) bool {
-	return slices.Contains(t.Dropped, DroppedIndex{d.Name, d.GetDefinition()})
+	return slices.ContainsFunc(t.Dropped, d.matchesDropped)
 }
 
 type StoredIndex struct {
@@ -75,12 +75,20 @@ type StoredIndex struct {
 	VersionedTimestamp uint64 `json:"versioned_timestamp,omitempty"`
 	// DuplicateHashes is set once a backfill has visited every record and found
 	// duplicates. Every record has the entries of its values with other hashes.
-	DuplicateHashes []uint64 `json:"duplicate_hashes,omitempty"`
+	DuplicateHashes []uint64        `json:"duplicate_hashes,omitempty"`
+	Conversion      IndexConversion `json:"conversion,omitzero"`
+}
+
+// IndexConversion is set while the entries of a function index are compared with the declared Definition that
+// is to replace it. Only programs with that definition can store records. It began in the catalog's Version.
+type IndexConversion struct {
+	Definition string `json:"definition"`
+	Version    uint64 `json:"version"`
 }
 
 // HasStateOf reports whether x, which may be nil, is the same index as other and in the same state.
 func (x *StoredIndex) HasStateOf(other *StoredIndex) bool {
-	return x != nil && x.ID == other.ID && x.State == other.State
+	return x != nil && x.ID == other.ID && x.State == other.State && x.Definition == other.Definition && x.Conversion == other.Conversion
 }
 
 // FindIndex returns nil if t, which is nil once it is dropped, has no index called name.
@@ -115,8 +123,8 @@ func (c *Catalog) IsTableDropped(name string) bool {
 
 func (c *Catalog) AddIndex(table *StoredTable, d *IndexDeclaration, state tabletype.IndexState) {
 	c.LastIndexID++
-	table.Dropped = slices.DeleteFunc(table.Dropped, func(dropped DroppedIndex) bool { return dropped == DroppedIndex{d.Name, d.GetDefinition()} })
-	table.Indexes = append(table.Indexes, &StoredIndex{Name: d.Name, Definition: d.GetDefinition(), ID: c.LastIndexID, State: state, Versioning: VersioningOff})
+	table.Dropped = slices.DeleteFunc(table.Dropped, d.matchesDropped)
+	table.Indexes = append(table.Indexes, &StoredIndex{Name: d.Name, Definition: d.GetInitialDefinition(), ID: c.LastIndexID, State: state, Versioning: VersioningOff})
 }
 
 func (d *TableDeclaration) NewDroppedError() error {

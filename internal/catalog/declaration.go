@@ -9,6 +9,8 @@ import (
 
 	"github.com/nuvola-fleet/ledger"
 	"github.com/nuvola-fleet/ledger/internal/engine"
+	"github.com/nuvola-fleet/ledger/internal/format/indexfield"
+	"github.com/nuvola-fleet/ledger/internal/format/recordvalue"
 	"github.com/nuvola-fleet/ledger/internal/format/tree"
 	"github.com/nuvola-fleet/ledger/internal/format/tupletext"
 	"github.com/nuvola-fleet/ledger/table/tabletype"
@@ -28,6 +30,9 @@ type IndexDeclaration struct {
 	// Ordinal is its position in the table's declarations.
 	Ordinal    int
 	ValueTypes []string
+	// Fields is nil for a function index. With ConvertsFunction, d also binds to a function index with its types and options.
+	Fields           *indexfield.Definition
+	ConvertsFunction bool
 
 	IsUnique, IsMultivalued, IsSparse, IsStaged bool
 	Version                                     uint64
@@ -35,16 +40,47 @@ type IndexDeclaration struct {
 
 const indexOptionsFormat = "unique=%t multivalued=%t sparse=%t version=%d"
 
-// GetDefinition returns the text by which a program recognizes a stored index as the one that it declares.
-func (d *IndexDeclaration) GetDefinition() string {
+// fieldsSeparator precedes the fields of a declared index in its definition.
+const fieldsSeparator = " fields="
+
+func (d *IndexDeclaration) getFunctionDefinition() string {
 	return fmt.Sprintf("(%s) "+indexOptionsFormat, strings.Join(d.ValueTypes, ", "), d.IsUnique, d.IsMultivalued, d.IsSparse, d.Version)
 }
 
-// parseDefinition reverses GetDefinition. The result for a malformed definition does not bind to the stored index.
+// GetDefinition returns the text by which a program recognizes a stored index as the one that it declares.
+func (d *IndexDeclaration) GetDefinition() string {
+	if d.Fields == nil {
+		return d.getFunctionDefinition()
+	}
+	return d.getFunctionDefinition() + fieldsSeparator + d.Fields.String()
+}
+
+// GetInitialDefinition returns the definition with which d is added to the catalog. Programs with the function may still need it.
+func (d *IndexDeclaration) GetInitialDefinition() string {
+	if d.ConvertsFunction {
+		return d.getFunctionDefinition()
+	}
+	return d.GetDefinition()
+}
+
+func (d *IndexDeclaration) matchesDefinition(definition string) bool {
+	return definition == d.GetDefinition() || definition == d.GetInitialDefinition()
+}
+
+func (d *IndexDeclaration) matchesDropped(dropped DroppedIndex) bool {
+	return dropped.Name == d.Name && d.matchesDefinition(dropped.Definition)
+}
+
+// ParseDefinition reverses GetDefinition. The result for a malformed definition does not bind to the stored index.
 func ParseDefinition(i tabletype.IndexInfo) *IndexDeclaration {
 	valueTypes, options := tupletext.CutElementTypes(i.Definition)
 	d := &IndexDeclaration{Name: i.Name, ValueTypes: valueTypes}
 	_, _ = fmt.Sscanf(options, indexOptionsFormat, &d.IsUnique, &d.IsMultivalued, &d.IsSparse, &d.Version)
+	if _, text, isDeclared := strings.Cut(options, fieldsSeparator); isDeclared {
+		if fields, err := indexfield.ParseDefinition(text, valueTypes); err == nil {
+			d.Fields, d.IsMultivalued = fields, fields.IsMultivalued()
+		}
+	}
 	return d
 }
 
@@ -75,18 +111,21 @@ func NewStoredDeclaration(info tabletype.CollectionInfo) *TableDeclaration {
 	return table
 }
 
-func (d *IndexDeclaration) GetSignature() string { return d.Name + " " + d.GetDefinition() }
+// ListSignatures returns the texts by which a writer announces d: that of its initial definition, and that of its final one if it differs.
+func (d *IndexDeclaration) ListSignatures() []string {
+	return slices.Compact([]string{d.Name + " " + d.GetInitialDefinition(), d.Name + " " + d.GetDefinition()})
+}
 
 // TableDeclaration is the part of a Table that does not depend on its types.
 type TableDeclaration struct {
 	Layout
 	Name, KeyType string
-	// ComputeValues returns the encoded values of a record for each of indexes.
+	// ComputeValues returns the encoded values of a record for each of indexes, which are function indexes.
 	ComputeValues func(record tree.Entry, indexes []*BoundIndex) ([][]string, error)
 	// HasCopiedValues means that ComputeValues returns the values of an export or an earlier state, and calls no function.
 	HasCopiedValues bool
-	// RestoreFields is restoreUnknownFields with the table's codec. It is nil if the value type has no fields or elements.
-	RestoreFields func(stored, next []byte) ([]byte, error)
+	// Values merges a put with the old record. It is nil if the value type has no fields or elements.
+	Values *recordvalue.Schema
 	// BuildIndexIfEmpty builds one of indexes, unless the table has records.
 	BuildIndexIfEmpty func(context.Context, *engine.Engine, *IndexDeclaration) error
 

@@ -38,7 +38,7 @@ type functionID struct {
 	indexID     uint64
 }
 
-// checkIndexFunction precedes the insert of a unique entry, which conflicts only with the entries of an equal function.
+// checkIndexFunction precedes a new entry of a function index, whose lookups and conflicts find only the entries of an equal function.
 // It fails if the function contradicts a sample of the stored records. After one conclusive success, an instance reads no further sample.
 func (s *RunState) checkIndexFunction(added catalog.IndexEntry) error {
 	index := added.Index

@@ -7,6 +7,7 @@ import (
 	"github.com/nuvola-fleet/ledger"
 	"github.com/nuvola-fleet/ledger/internal/catalog"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
+	"github.com/nuvola-fleet/ledger/internal/format/recordvalue"
 	"github.com/nuvola-fleet/ledger/internal/format/tree"
 	"github.com/nuvola-fleet/ledger/table/tabletype"
 )
@@ -90,6 +91,9 @@ func (s *RunState) finishWrites() error {
 		if err := s.keepUnknownFields(change); err != nil {
 			return err
 		}
+		if err := s.requireReadableValue(change); err != nil {
+			return err
+		}
 		if err := change.checkUnbuiltIndexes(); err != nil {
 			return err
 		}
@@ -130,7 +134,19 @@ func (s *RunState) readOldRecords() (err error) {
 }
 
 func (c *recordChange) keepsUnknownFields() bool {
-	return !c.wasReplaced && c.table.RestoreFields != nil && IsJSONContainer(c.final.Value)
+	value, _ := recordvalue.CutVersion(c.final.Value)
+	return !c.wasReplaced && c.table.Values != nil && value != "" && (value[0] == '{' || value[0] == '[')
+}
+
+// requireReadableValue refuses a schema version for as long as version 0.4, which would misread it, can use the database.
+func (s *RunState) requireReadableValue(change *recordChange) error {
+	if !recordvalue.HasEnvelope(change.final.Value) {
+		return nil
+	}
+	if err := s.Engine.GetResolver().Partitions.Directory.Format.RequireCurrentFormat(s.Context); err != nil {
+		return fmt.Errorf("store a schema version in table %q: %w", change.table.Name, err)
+	}
+	return nil
 }
 
 // keepUnknownFields adds the fields of the old record that the program does not know to the final one.
@@ -138,13 +154,13 @@ func (s *RunState) keepUnknownFields(change *recordChange) error {
 	if !change.keepsUnknownFields() || change.old.IsTombstone() {
 		return nil
 	}
-	merged, err := change.table.RestoreFields([]byte(change.old.Value), []byte(change.final.Value))
+	merged, err := change.table.Values.MergePut(change.old.Value, change.final.Value)
 	if err != nil {
-		return fmt.Errorf("%w: record %v of table %q: %w; use the current value type, or ReplaceRecord to discard those fields",
+		return fmt.Errorf("%w: record %v of table %q: %w; use the current value type, name a changed member in WithSchemaVersion, or call ReplaceRecord to discard the stored value",
 			catalog.ErrSchemaMismatch, change.table.DescribeKey(change.final.Key), change.table.Name, err)
 	}
-	if string(merged) != change.final.Value {
-		change.final.Value, change.hasFinalEntries = string(merged), false
+	if merged != change.final.Value {
+		change.final.Value, change.hasFinalEntries = merged, false
 		s.Transaction.AddWrite(head.Write{Operation: head.OperationPut, Key: change.final.Key, Value: change.final.Value})
 	}
 	return nil
@@ -186,10 +202,12 @@ func (s *RunState) writeEntries() error {
 			continue
 		}
 		operation := head.OperationPut
-		if entry.Index.IsUnique && !wasOwned {
+		if !wasOwned && !entry.Index.HasStoredFields() {
 			if err := s.checkIndexFunction(entry); err != nil {
 				return err
 			}
+		}
+		if entry.Index.IsUnique && !wasOwned {
 			operation = head.OperationInsert
 		}
 		if write := (head.Write{Operation: operation, Key: entry.Key, Value: entry.GetStoredValue()}); wasOwned {
@@ -244,5 +262,3 @@ func (s *RunState) listAddedEntries() (added []catalog.IndexEntry, err error) {
 	}
 	return added, catalog.CheckEntrySizes(added)
 }
-
-func IsJSONContainer(data string) bool { return data != "" && (data[0] == '{' || data[0] == '[') }

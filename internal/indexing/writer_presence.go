@@ -84,7 +84,7 @@ func (p *WriterPresence) listWriters() (writers []registry.TableWriter) {
 		d := value.(*catalog.TableDeclaration)
 		writer := registry.TableWriter{Table: d.Name, InstanceID: p.InstanceID}
 		for _, index := range d.GetIndexes() {
-			writer.Indexes = append(writer.Indexes, index.GetSignature())
+			writer.Indexes = append(writer.Indexes, index.ListSignatures()...)
 		}
 		slices.Sort(writer.Indexes)
 		writers = append(writers, writer)

@@ -32,7 +32,7 @@ var listLetterVariants = sync.OnceValue(func() (variants []letterVariant) {
 
 // requireNoEmailVariant enforces the uniqueness of membersByFoldedEmail until that index is built.
 func requireNoEmailVariant(tx *ledger.Tx, email string) error {
-	_, err := membersByFoldedEmail.GetRecord(tx, foldEmail(email))
+	_, err := membersByFoldedEmail.GetRecord(tx, email)
 	if errors.Is(err, table.ErrIndexNotReady) {
 		if _, err = findEmailVariant(tx, "", foldEmail(email)); err == nil {
 			return newProblem(http.StatusConflict, "the email is taken")
@@ -52,9 +52,8 @@ func findEmailVariant(reader ledger.Reader, prefix, foldedSuffix string) (record
 			if !strings.HasPrefix(foldedSuffix[offset:], variant.folded) {
 				continue
 			}
-			common := prefix + foldedSuffix[:offset]
-			start, end := common+string(variant.letter), common+string(variant.letter+1)
-			records, err := membersByEmail.GetRange(reader, table.Query{Start: tuple.Tuple{start}, End: tuple.Tuple{end}, Limit: 1})
+			start := prefix + foldedSuffix[:offset] + string(variant.letter)
+			records, err := membersByEmail.GetRange(reader, table.Query{Prefix: tuple.Tuple{tuple.TextPrefix(start)}, Limit: 1})
 			if err != nil {
 				return record, err
 			}

@@ -93,9 +93,9 @@ func (s *Service) findMember(c *call) (response, error) {
 	}
 	var found memberResponse
 	err := s.db.RunReadTransaction(c.Context(), func(tx *ledger.ReadTx) error {
-		record, err := membersByFoldedEmail.GetRecord(tx, foldEmail(email))
+		record, err := membersByFoldedEmail.GetRecord(tx, email)
 		if errors.Is(err, table.ErrIndexNotReady) {
-			record, err = membersByEmail.GetRecord(tx, normalizeEmail(email))
+			record, err = membersByEmail.GetRecord(tx, email)
 			if errors.Is(err, ledger.ErrNotFound) {
 				record, err = findEmailVariant(tx, "", foldEmail(email))
 			}

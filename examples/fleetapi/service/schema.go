@@ -24,10 +24,12 @@ var (
 
 	// A slug names a config version, and is unique across all orgs. As a record of its org,
 	// it is deleted and restored with the org, and a restore checks it against this index.
-	slugsByName    = table.NewUniqueIndex(slugs, "name", func(key slugKey, _ versionKey) string { return key.Slug })
-	membersByEmail = table.NewUniqueIndex(members, "email", func(_ memberKey, value member) string { return normalizeEmail(value.Email) })
+	slugsByName    = table.DeclareUniqueIndex[string](slugs, "name", table.OnKeyField("Slug"), convertsFunction)
+	membersByEmail = table.DeclareUniqueIndex[string](members, "email", table.OnField("Email", table.LowerCase), convertsFunction)
 	// membersByEmail protects the addresses until BuildIndexes has built this index on an existing database.
-	membersByFoldedEmail = table.NewUniqueIndex(members, "folded-email", func(_ memberKey, value member) string { return foldEmail(value.Email) }, table.WithStagedRollout())
+	membersByFoldedEmail = table.DeclareUniqueIndex[string](members, "folded-email", table.OnField("Email", table.FoldCase), table.WithStagedRollout(), convertsFunction)
+	// Version 0.4 compatibility: that release declares these indexes with functions.
+	convertsFunction = table.WithFunctionConversion()
 
 	webhookCursors = table.NewTableWithCodec[string]("webhook-cursors", table.BytesCodec[string]{})
 )

@@ -69,7 +69,14 @@ func (s *Service) loadSlug(ctx context.Context, slug string) (versionKey, error)
 	return legacy.Value, err
 }
 
-// BuildIndexes builds the indexes that earlier releases lack. It waits until their instances have stopped.
+// BuildIndexes builds the indexes that earlier releases lack and, once the upgrade is finalized, converts their
+// function indexes. It waits until their instances have stopped.
 func BuildIndexes(ctx context.Context, db *ledger.DB, options table.BuildOptions) error {
-	return membersByFoldedEmail.BuildIndex(ctx, db, options)
+	var errs []error
+	for _, buildIndex := range []func(context.Context, *ledger.DB, table.BuildOptions) error{membersByFoldedEmail.BuildIndex, membersByEmail.BuildIndex, slugsByName.BuildIndex} {
+		if err := buildIndex(ctx, db, options); !errors.Is(err, ledger.ErrUpgradePending) {
+			errs = append(errs, err)
+		}
+	}
+	return errors.Join(errs...)
 }

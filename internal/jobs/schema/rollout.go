@@ -19,10 +19,17 @@ const rolloutPollInterval = 2 * time.Second
 
 // waitForRollout returns when adding d to the catalog would fail no running writer, or when the catalog has d.
 func waitForRollout(ctx context.Context, e *engine.Engine, d *catalog.IndexDeclaration, options tabletype.BuildOptions) error {
+	return waitForWriters(ctx, e, d, d.ListSignatures()[0], options, func(table *catalog.StoredTable) bool {
+		return table.FindIndex(d.Name) == nil && (!table.WasDropped(d) || options.RebuildDropped)
+	})
+}
+
+// waitForWriters returns when every running writer of d's table announces signature, or when isChangeNeeded returns false.
+func waitForWriters(ctx context.Context, e *engine.Engine, d *catalog.IndexDeclaration, signature string, options tabletype.BuildOptions, isChangeNeeded func(*catalog.StoredTable) bool) error {
 	for isWaiting := false; !options.RefuseOlderWriters; isWaiting = true {
 		var isBlocked bool
 		err := catalog.RunStep(ctx, e, func(ctx context.Context) (err error) {
-			isBlocked, err = checkBuildBlocked(ctx, e, d, options)
+			isBlocked, err = checkBuildBlocked(ctx, e, d, signature, isChangeNeeded)
 			return err
 		})
 		if err == nil && isBlocked {
@@ -32,7 +39,7 @@ func waitForRollout(ctx context.Context, e *engine.Engine, d *catalog.IndexDecla
 			err = background.SleepFor(ctx, rolloutPollInterval)
 		}
 		if ctx.Err() != nil && (isBlocked || isWaiting) {
-			return fmt.Errorf("%w: %w", d.NewNotReadyError("is not built, because running instances write its table and do not declare it"), ctx.Err())
+			return fmt.Errorf("%w: %w", d.NewNotReadyError("is not built or converted, because running instances write its table and do not declare it"), ctx.Err())
 		}
 		if err != nil || !isBlocked {
 			return err
@@ -41,16 +48,16 @@ func waitForRollout(ctx context.Context, e *engine.Engine, d *catalog.IndexDecla
 	return nil
 }
 
-func checkBuildBlocked(ctx context.Context, e *engine.Engine, d *catalog.IndexDeclaration, options tabletype.BuildOptions) (bool, error) {
+func checkBuildBlocked(ctx context.Context, e *engine.Engine, d *catalog.IndexDeclaration, signature string, isChangeNeeded func(*catalog.StoredTable) bool) (bool, error) {
 	c, err := catalog.LoadCatalog(ctx, e)
 	if err != nil {
 		return false, err
 	}
-	if table := c.Tables[d.Table.Name]; table == nil || table.FindIndex(d.Name) != nil || table.WasDropped(d) && !options.RebuildDropped {
+	if table := c.Tables[d.Table.Name]; table == nil || !isChangeNeeded(table) {
 		return false, nil
 	}
 	writers, err := indexing.GetWriters(e).ListWriters(ctx)
 	return slices.ContainsFunc(writers, func(writer registry.TableWriter) bool {
-		return writer.Table == d.Table.Name && writer.InstanceID != indexing.GetWriterPresence(e).InstanceID && !slices.Contains(writer.Indexes, d.GetSignature())
+		return writer.Table == d.Table.Name && writer.InstanceID != indexing.GetWriterPresence(e).InstanceID && !slices.Contains(writer.Indexes, signature)
 	}), err
 }

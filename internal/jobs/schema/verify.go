@@ -16,10 +16,12 @@ import (
 )
 
 type Verification struct {
-	Engine   *engine.Engine
-	Table    *catalog.TableDeclaration
-	snapshot *read.Snapshot
-	Report   tabletype.VerifyReport
+	Engine *engine.Engine
+	Table  *catalog.TableDeclaration
+	// IsSkipped, if set, excludes indexes.
+	IsSkipped func(*catalog.BoundIndex) bool
+	snapshot  *read.Snapshot
+	Report    tabletype.VerifyReport
 	// HasManifests is that of BoundTable. lastKey is the key of the last record visited.
 	hasManifests bool
 	lastKey      string
@@ -89,7 +91,7 @@ func (v *Verification) selectIndexes(ctx context.Context) (indexes []*catalog.Bo
 	v.hasManifests = v.hasManifests || after.Version != before.Version // A build may have begun before the snapshot.
 	return slices.DeleteFunc(table.Indexes, func(index *catalog.BoundIndex) bool {
 		stored := after.Tables[v.Table.Name].FindIndex(index.Name)
-		return index.Stored.State != tabletype.IndexReady || !stored.HasStateOf(index.Stored)
+		return index.Stored.State != tabletype.IndexReady || !stored.HasStateOf(index.Stored) || v.IsSkipped != nil && v.IsSkipped(index)
 	}), nil
 }
 

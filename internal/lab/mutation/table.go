@@ -63,7 +63,7 @@ var tableMutations = []Mutation{
 		{"internal/indexing/maintain.go", `return !c.wasReplaced && `, `return false && `},
 	}},
 	{"changed-element-drops-unknown-fields", "table", "TestPutKeepsUnknownFields", []Edit{
-		{"table/unknown_fields.go", `return false, errAmbiguousElement`, ``},
+		{"internal/format/recordvalue/array.go", `len(trial.keptPaths) > 0`, `false`},
 	}},
 	{"manifest-is-not-compared", "table", "TestChangedIndexFunctionIsRefusedOnWrite", []Edit{
 		{"internal/indexing/ownership.go", `err != nil && computeErr == nil`, `err != nil && false`},
@@ -81,15 +81,36 @@ var tableMutations = []Mutation{
 		{"internal/catalog/binding.go", `len(table.Indexes)+len(table.Dropped) > 0`, `len(table.Indexes) > 0`},
 	}},
 	{"put-rounds-unchanged-number", "table", "TestPutKeepsUnchangedMembersOfNarrowerTypes", []Edit{
-		{"table/unknown_fields.go", `case isDecodedInexactly(stored, known):`, `case false:`},
+		{"internal/format/recordvalue/node.go", `return roundedScalars`, `return equalScalars`},
 	}},
 	{"unidentified-element-counts-as-removed", "table", "TestPutRefusesRemovalBesideUnidentifiedElement", []Edit{
-		{"table/unknown_fields.go", `return false, errUnidentifiedElement`, ``},
+		{"internal/format/recordvalue/array.go", `isCleared || matching.isAmbiguous[knownIndex] ||`, `isCleared ||`},
 	}},
 	{"put-truncates-longer-array", "table", "TestPutKeepsUnchangedMembersOfNarrowerTypes", []Edit{
-		{"table/unknown_fields.go", `parts[:count], stored[count:]`, `parts[:count], nil`},
+		{"internal/format/recordvalue/array.go", `index := count;`, `index := len(elements);`},
 	}},
 	{"put-of-interface-reads-no-record", "table", "TestPutOfUntypedMapKeepsLargeInteger", []Edit{
-		{"table/unknown_fields.go", `valueType.Kind() == reflect.Interface || `, ``},
+		{"table/value_schema.go", `reflect.Interface, `, ``},
+	}},
+	{"put-stores-altered-scalar", "table", "TestPutKeepsEnumValueThatItsStructOverwrites", []Edit{
+		{"internal/format/recordvalue/node.go", `return differentScalars`, `return equalScalars`},
+	}},
+	{"put-lowers-schema-version", "table", "TestPutNeverLowersSchemaVersion", []Edit{
+		{"internal/format/recordvalue/schema.go", `max(storedVersion, s.Version)`, `s.Version`},
+	}},
+	{"schema-version-exempts-current-records", "table", "TestPutNeverLowersSchemaVersion", []Edit{
+		{"internal/format/recordvalue/schema.go", `change.Version > storedVersion`, `change.Version >= storedVersion`},
+	}},
+	{"schema-version-precedes-finalization", "table", "TestSchemaFeaturesBeforeFinalization", []Edit{
+		{"internal/indexing/maintain.go", `!recordvalue.HasEnvelope(change.final.Value)`, `true`},
+	}},
+	{"index-fields-are-not-stored", "table", "TestChangedIndexDefinitionIsAlwaysRefused", []Edit{
+		{"internal/catalog/declaration.go", ` + d.Fields.String()`, ``},
+	}},
+	{"conversion-ignores-faults", "table", "TestFunctionIndexIsConvertedWithoutRebuild", []Edit{
+		{"internal/jobs/schema/declared_index.go", `case v.Report.FaultCount > 0:`, `case false:`},
+	}},
+	{"conversion-admits-function-writers", "table", "TestConversionNoticesConcurrentFunctionWrite", []Edit{
+		{"internal/catalog/binding.go", `definition != "" && definition != index.GetDefinition()`, `false`},
 	}},
 }

@@ -30,11 +30,9 @@ var (
 	events   = table.NewLog[string, json.RawMessage]("audit", table.InGroup(orgs))
 	slugs    = table.NewTable[string, string]("slug")
 
-	agentsByEmail  = table.NewUniqueIndex(agents, "email", getEmail)
-	membersByEmail = table.NewUniqueIndex(members, "email", getEmail)
+	agentsByEmail  = table.DeclareUniqueIndex[string](agents, "email", table.OnField("Email"))
+	membersByEmail = table.DeclareUniqueIndex[string](members, "email", table.OnField("Email"))
 )
-
-func getEmail(_ OrgKey, identity Identity) string { return identity.Email }
 
 // parseKey splits a raw key or prefix, which is "org/ORG/TABLE/NAME" or "TABLE/NAME".
 func parseKey(rawKey string) (tableName string, key OrgKey) {
