@@ -1,0 +1,99 @@
+package jobs
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"sync"
+
+	"github.com/nuvola-fleet/ledger/internal/format/head"
+	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
+	"github.com/nuvola-fleet/ledger/internal/format/tree"
+	"github.com/nuvola-fleet/ledger/internal/read"
+)
+
+// The batch log of an unfinished import or restore has one key for each transaction that
+// it has committed. Any instance can therefore tell the job's versions from those of other writers.
+
+const batchLogPrefix = unfinishedPrefix + "b"
+
+// insertionValue is the value of a batch none of whose keys had a value before it.
+const insertionValue = "i"
+
+// getBatchLogKeys ends the ID with a space, which no ID contains.
+func getBatchLogKeys(jobID string) keyrange.Range {
+	return keyrange.ForPrefix(batchLogPrefix + jobID + " ")
+}
+
+func getBatchLogKey(jobID string, transaction tree.TransactionID) string {
+	return getBatchLogKeys(jobID).Start + string(transaction[:])
+}
+
+// LogVersions records that the versions of b belong to its job, so that a cancellation reverts
+// them. isInsertion means that none of the written keys has a value. That spares the cancellation their history.
+func (b *Batch) LogVersions(isInsertion bool) {
+	write := head.Write{Operation: head.OperationPut, Key: getBatchLogKey(b.jobID, b.Transaction.GetAttemptID())}
+	if isInsertion {
+		write.Value = insertionValue
+	}
+	b.Transaction.AddAuxiliaryWrite(write)
+}
+
+// BatchLog is the part of a job's batch log that has been loaded. It is safe for concurrent use.
+type BatchLog struct {
+	job   *Job
+	mutex sync.Mutex
+	// isInsertion has the argument of each Batch.LogVersions.
+	isInsertion map[tree.TransactionID]bool
+}
+
+// NewBatchLog returns a BatchLog that has loaded nothing.
+func (j *Job) NewBatchLog() *BatchLog {
+	return &BatchLog{job: j, isInsertion: map[tree.TransactionID]bool{}}
+}
+
+// HasVersion reports whether a loaded batch has committed version.
+func (l *BatchLog) HasVersion(version *tree.Entry) bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	_, isLogged := l.isInsertion[version.Transaction]
+	return isLogged
+}
+
+func (l *BatchLog) addEntry(entry tree.Entry) bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if read.HasValue(&entry) {
+		l.isInsertion[entry.Transaction] = entry.Value == insertionValue
+	}
+	return true
+}
+
+// LoadBatchesOf loads the batches that have committed any of versions.
+func (l *BatchLog) LoadBatchesOf(ctx context.Context, versions []tree.Entry) error {
+	keys := map[string]bool{}
+	for _, version := range versions {
+		if version.Timestamp > l.job.Cutoff && !l.HasVersion(&version) {
+			keys[getBatchLogKey(l.job.ID, version.Transaction)] = true
+		}
+	}
+	if len(keys) == 0 {
+		return nil
+	}
+	reader := l.job.Engine.GetReader()
+	entries, err := reader.NewSession(reader.Partitions.RequireFresh(), tree.TransactionID{}).GetEntries(ctx, slices.Sorted(maps.Keys(keys))...)
+	for _, entry := range entries {
+		l.addEntry(entry)
+	}
+	return err
+}
+
+// LoadAllBatches returns the count of the job's committed batches.
+func (l *BatchLog) LoadAllBatches(ctx context.Context) (batchCount int, err error) {
+	err = l.job.Engine.RunStep(ctx, stepName, func(ctx context.Context) error {
+		return l.job.Engine.GetReader().ScanEntries(ctx, read.Scan{Keys: getBatchLogKeys(l.job.ID)}, read.Options{}, l.addEntry)
+	})
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return len(l.isInsertion), err
+}
