@@ -15,10 +15,13 @@ import (
 // JobState is the state of a job.
 type JobState string
 
-// A job never returns to an earlier state.
+// A job never returns to JobRunning.
 const (
 	// JobRunning means that the job has started and has not finished. Its call may have failed.
 	JobRunning JobState = "running"
+	// JobInterrupted means that a later job has stopped an import or restore. Its writes so far remain until CancelJob reverts
+	// them, or until later jobs have replaced all its keys, which makes it JobSuperseded.
+	JobInterrupted JobState = "interrupted"
 	// JobCanceling means that CancelJob has stopped the job, and has not reverted all of its writes yet.
 	JobCanceling  JobState = "canceling"
 	JobCompleted  JobState = "completed"

@@ -25,18 +25,28 @@ func getBatchLogKeys(jobID string) keyrange.Range {
 	return keyrange.ForPrefix(batchLogPrefix + jobID + " ")
 }
 
-func getBatchLogKey(jobID string, transaction tree.TransactionID) string {
-	return getBatchLogKeys(jobID).Start + string(transaction[:])
+// getBatchPrefix precedes the transaction IDs of the job writerID in the batch log of jobID.
+func getBatchPrefix(jobID, writerID string) string {
+	return getBatchLogKeys(jobID).Start + writerID + " "
 }
 
-// LogVersions records that the versions of b belong to its job, so that a cancellation reverts
-// them. isInsertion means that none of the written keys has a value. That spares the cancellation their history.
+// LogVersions must be called once in each batch of an import or restore, and of its cancellation. isInsertion
+// means that none of the written keys has a value. That spares a cancellation their history.
+//
+// The logs of the job's predecessors get the batch too. If the job is canceled, its versions so hide none of theirs.
 func (b *Batch) LogVersions(isInsertion bool) {
-	write := head.Write{Operation: head.OperationPut, Key: getBatchLogKey(b.jobID, b.Transaction.GetAttemptID())}
+	write, transaction := head.Write{Operation: head.OperationPut}, b.Transaction.GetAttemptID()
 	if isInsertion {
 		write.Value = insertionValue
 	}
-	b.Transaction.AddAuxiliaryWrite(write)
+	ids := b.job.Predecessors
+	if b.job.State == StateRunning {
+		ids = append(slices.Clip(ids), b.job.ID)
+	}
+	for _, id := range ids {
+		write.Key = getBatchPrefix(id, b.job.ID) + string(transaction[:])
+		b.Transaction.AddAuxiliaryWrite(write)
+	}
 }
 
 // BatchLog is the part of a job's batch log that has been loaded. It is safe for concurrent use.
@@ -74,7 +84,7 @@ func (l *BatchLog) LoadBatchesOf(ctx context.Context, versions []tree.Entry) err
 	keys := map[string]bool{}
 	for _, version := range versions {
 		if version.Timestamp > l.job.Cutoff && !l.HasVersion(&version) {
-			keys[getBatchLogKey(l.job.ID, version.Transaction)] = true
+			keys[getBatchPrefix(l.job.ID, l.job.ID)+string(version.Transaction[:])] = true
 		}
 	}
 	if len(keys) == 0 {

@@ -6,8 +6,9 @@
 //     was acknowledged before the call. Every commit in the scope that follows the job's completion is above the cutoff.
 //   - Every batch reads the job's record, and commits only in the state in which its runner found the job. No batch
 //     therefore follows the job's completion, cancellation or supersession, however long its instance has stalled.
-//   - A job's start supersedes the unfinished imports and restores that overlap it.
-//   - No import or restore starts while an overlapping removal is unfinished.
+//   - A job's start interrupts the unfinished imports and restores that overlap it. They stay listed, and can only be
+//     canceled, until later jobs have replaced their whole scope.
+//   - No import or restore starts, and none begins its cancellation, while an overlapping removal is unfinished.
 //   - Records are never removed, so a repetition is a replay at any later time.
 //
 // None of them depends on a clock.
@@ -73,28 +74,39 @@ func (j *Job) completeJob(ctx context.Context, run Runner) (record Record, err e
 				return nil, err
 			}
 			return run(ctx, j)
-		})
+		}, j.supersedeImports)
 	}
 	switch cleanUp := handlers[j.Kind].CleanUp; {
 	case err == nil && record.State == StateCompleted && cleanUp != nil:
 		return record, cleanUp(ctx, j.Engine, record)
 	case err != nil || record.State == StateCompleted:
 		return record, err
+	case record.State == StateInterrupted:
+		return record, fmt.Errorf("%w: job %q has stopped job %q, whose writes so far remain; cancel job %[3]q to revert them, or start a new job", ErrSuperseded, record.SupersededBy, j.ID)
 	case record.State == StateSuperseded:
 		return record, fmt.Errorf("%w: job %q has stopped job %q", ErrSuperseded, record.SupersededBy, j.ID)
 	}
 	return record, fmt.Errorf("%w: job %q", ErrCanceled, j.ID)
 }
 
-// advanceState calls run, unless that is nil, and then stores state. If another call has changed the job's state first, it returns that record.
-func (j *Job) advanceState(ctx context.Context, state State, run Runner) (_ Record, err error) {
+// advanceState calls run, repeats lastBatch while that has more to do, and stores state in its last transaction.
+// Either may be nil. If another call has changed the job's state first, it returns that record.
+func (j *Job) advanceState(ctx context.Context, state State, run Runner, lastBatch func(*engine.Run) (hasMore bool, err error)) (_ Record, err error) {
 	record := j.Record
 	if record.State = state; run != nil {
 		record.Result, err = run(ctx, j)
 	}
-	if err == nil {
+	for hasMore := false; err == nil; {
 		var commit txn.Commit
-		if commit, err = j.RunBatch(ctx, func(batch *Batch) error { return writeRecord(batch.Transaction, record) }); err == nil {
+		commit, err = j.RunBatch(ctx, func(batch *Batch) (err error) {
+			if lastBatch != nil {
+				if hasMore, err = lastBatch(batch.Run); hasMore || err != nil {
+					return err
+				}
+			}
+			return writeRecord(batch.Transaction, record)
+		})
+		if err == nil && !hasMore {
 			record.UpdateTimestamp = commit.Timestamp
 			return record, nil
 		}
@@ -105,7 +117,7 @@ func (j *Job) advanceState(ctx context.Context, state State, run Runner) (_ Reco
 	// Any other error may come from the commits that have followed the job.
 	current, loadErr := LoadJob(ctx, j.Engine, j.ID)
 	switch {
-	case loadErr == nil && current.State != j.State:
+	case loadErr == nil && current.UpdateTimestamp != j.UpdateTimestamp:
 		return current.Record, nil
 	case loadErr != nil && errors.Is(err, ErrStateChanged):
 		return j.Record, loadErr
@@ -113,52 +125,26 @@ func (j *Job) advanceState(ctx context.Context, state State, run Runner) (_ Reco
 	return j.Record, err
 }
 
-// CancelJob stops the job with id, and reverts its writes with the Handler of its kind. It is safe to repeat.
-func CancelJob(ctx context.Context, e *engine.Engine, id string) (Record, error) {
-	job, err := LoadJob(ctx, e, id)
-	if err != nil {
-		return Record{}, err
-	}
-	if job.State == StateRunning {
-		if job.Kind.IsErasure() {
-			return job.Record, fmt.Errorf("%w: job %q of kind %s may have destroyed versions, so it cannot be canceled; resume it", failure.ErrInvalidArgument, id, job.Kind)
-		}
-		job.Record, err = job.advanceState(ctx, StateCanceling, nil)
-	}
-	if err == nil && job.State == StateCanceling {
-		job.Record, err = job.advanceState(ctx, StateCanceled, func(ctx context.Context, job *Job) (json.RawMessage, error) {
-			if revert := handlers[job.Kind].Revert; revert != nil {
-				return nil, revert(ctx, job)
-			}
-			return nil, nil
-		})
-	}
-	if err == nil && job.State != StateCanceled {
-		err = fmt.Errorf("%w: job %q is %s, so it cannot be canceled", failure.ErrInvalidArgument, id, job.State)
-	}
-	return job.Record, err
-}
-
 // Batch is one transaction of a job.
 type Batch struct {
 	*engine.Run
-	jobID string
+	job *Job
 }
 
-// RunBatch is CommitTransaction that returns ErrStateChanged unless the job is still in j.State at the commit.
+// RunBatch is CommitTransaction that returns ErrStateChanged unless the job has stayed in j.State until the commit.
 func (j *Job) RunBatch(ctx context.Context, run func(*Batch) error) (txn.Commit, error) {
 	return CommitTransaction(ctx, j.Engine, func(transaction *engine.Run) error {
 		if err := j.ValidateState(transaction); err != nil {
 			return err
 		}
-		return run(&Batch{transaction, j.ID})
+		return run(&Batch{transaction, j})
 	})
 }
 
 // ValidateState is the check of RunBatch, for a transaction that another package runs.
 func (j *Job) ValidateState(run *engine.Run) error {
 	record, err := readRecord(run, j.ID)
-	if err == nil && record.State != j.State {
+	if err == nil && record.UpdateTimestamp != j.UpdateTimestamp {
 		return ErrStateChanged
 	}
 	return err
@@ -173,12 +159,12 @@ type Progress struct {
 
 // SetProgress commits value with the batch. It may contain keys of the job's scope.
 func (b *Batch) SetProgress(value json.RawMessage) {
-	b.Transaction.AddWrite(head.Write{Operation: head.OperationPut, Key: progressPrefix + b.jobID, Value: string(value)})
+	b.Transaction.AddWrite(head.Write{Operation: head.OperationPut, Key: progressPrefix + b.job.ID, Value: string(value)})
 }
 
 // GetProgress makes the batch conflict with every other one that sets the progress.
 func (b *Batch) GetProgress() (Progress, error) {
-	entries, err := b.Source.GetEntries(b.Context, progressPrefix+b.jobID)
+	entries, err := b.Source.GetEntries(b.Context, progressPrefix+b.job.ID)
 	if err != nil || entries[0].IsTombstone() {
 		return Progress{}, err
 	}
@@ -191,6 +177,6 @@ func (j *Job) LoadProgress(ctx context.Context) (Progress, error) {
 		if err := j.ValidateState(run); err != nil {
 			return Progress{}, err
 		}
-		return (&Batch{run, j.ID}).GetProgress()
+		return (&Batch{run, j}).GetProgress()
 	})
 }

@@ -189,7 +189,7 @@ func TestRefusedStartStoresNoJob(t *testing.T) {
 
 func TestCancellationFencesBatchesAndResumesAfterCrash(t *testing.T) {
 	runInDatabase(t, func(t *testing.T, f fixture) {
-		RegisterHandler(KindImport, Handler{Revert: func(context.Context, *Job) error { return errCrash }})
+		RegisterHandler(KindImport, Handler{Revert: func(context.Context, *Job) (json.RawMessage, error) { return nil, errCrash }})
 		f.runJob(newRequest("import", KindImport, "a"), func(ctx context.Context, job *Job) (json.RawMessage, error) {
 			_, err := CancelJob(ctx, f.engine, job.ID)
 			requireError(t, err, errCrash)
@@ -197,10 +197,7 @@ func TestCancellationFencesBatchesAndResumesAfterCrash(t *testing.T) {
 		}, ErrCanceled)
 		f.requireValue("")
 		f.requireJobs(false, "import canceling")
-		RegisterHandler(KindImport, Handler{Revert: func(ctx context.Context, job *Job) error {
-			_, err := newWriter("2", nil)(ctx, job)
-			return err
-		}})
+		RegisterHandler(KindImport, Handler{Revert: newWriter("2", nil)})
 		_, err := ResumeJob(t.Context(), f.engine, "import")
 		requireError(t, err, nil)
 		f.requireValue("2")

@@ -3,6 +3,7 @@ package jobs
 import (
 	"context"
 	"encoding/json"
+	"slices"
 
 	"github.com/nuvola-fleet/ledger/internal/engine"
 )
@@ -36,6 +37,11 @@ func (k Kind) IsRemoval() bool {
 // IsErasure reports whether k destroys versions. Such a job cannot be canceled.
 func (k Kind) IsErasure() bool { return k.IsRemoval() && k != KindDeleteParent }
 
+// replacesScope reports whether the state of the whole scope after a job of kind k is independent of its state before.
+func (k Kind) replacesScope() bool {
+	return !slices.Contains([]Kind{KindEraseKeyHistory, KindEraseRecordHistory, KindDropTable, KindDropIndex, KindImport}, k)
+}
+
 // Runner does the remaining work of job, and returns its result. Any count of instances may run it at once, and
 // each may stall at any instruction. The result outlasts erasures, so it must contain no key or value.
 type Runner func(ctx context.Context, job *Job) (result json.RawMessage, err error)
@@ -47,7 +53,7 @@ type Handler struct {
 	// CleanUp, if not nil, follows the completion of a job, and each replay.
 	CleanUp func(context.Context, *engine.Engine, Record) error
 	// Revert undoes the writes of a job in StateCanceling. If it is nil, a cancellation only stops the job.
-	Revert func(ctx context.Context, job *Job) error
+	Revert Runner
 }
 
 var handlers = map[Kind]Handler{}

@@ -4,7 +4,6 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
-	"slices"
 
 	"github.com/nuvola-fleet/ledger/internal/base/failure"
 	"github.com/nuvola-fleet/ledger/internal/engine"
@@ -31,17 +30,20 @@ func GetUnfinishedKeys() keyrange.Range { return keyrange.ForPrefix(unfinishedPr
 // State is the state of a job.
 type State string
 
-// A job starts in StateRunning, and never returns to an earlier state. The values are stored.
+// A job starts in StateRunning, and never returns to it. The values are stored.
 const (
-	StateRunning    State = "running"
-	StateCanceling  State = "canceling"
-	StateCompleted  State = "completed"
-	StateCanceled   State = "canceled"
-	StateSuperseded State = "superseded"
+	StateRunning     State = "running"
+	StateInterrupted State = "interrupted"
+	StateCanceling   State = "canceling"
+	StateCompleted   State = "completed"
+	StateCanceled    State = "canceled"
+	StateSuperseded  State = "superseded"
 )
 
 // IsFinished reports whether s is final.
-func (s State) IsFinished() bool { return s != StateRunning && s != StateCanceling }
+func (s State) IsFinished() bool {
+	return s != StateRunning && s != StateInterrupted && s != StateCanceling
+}
 
 // Record is the part of a job that is never removed. It contains no key of the job's scope.
 type Record struct {
@@ -64,26 +66,34 @@ type Definition struct {
 	Scope       keyrange.Set
 	Description string
 	Parameters  json.RawMessage
+	// Predecessors has the IDs of the interrupted jobs that overlapped an import or restore at its start.
+	Predecessors []string
 }
 
 // storedDefinition is the JSON form of a Definition, whose keys are binary.
 type storedDefinition struct {
-	Keys        [][]byte        `json:"keys,omitempty"`
-	Ranges      [][2][]byte     `json:"ranges,omitempty"`
-	Description string          `json:"description,omitempty"`
-	Parameters  json.RawMessage `json:"parameters,omitempty"`
+	Keys         [][]byte        `json:"keys,omitempty"`
+	Ranges       [][2][]byte     `json:"ranges,omitempty"`
+	Description  string          `json:"description,omitempty"`
+	Parameters   json.RawMessage `json:"parameters,omitempty"`
+	Predecessors []string        `json:"predecessors,omitempty"`
 }
 
-func (d Definition) encodeDefinition() ([]byte, error) {
-	stored := storedDefinition{Description: d.Description, Parameters: d.Parameters}
-	for _, keys := range d.Scope {
+func (j *Job) writeDefinition(transaction *txn.Transaction) error {
+	stored := storedDefinition{Description: j.Description, Parameters: j.Parameters, Predecessors: j.Predecessors}
+	for _, keys := range j.Scope {
 		if keys.IsSingleKey() {
 			stored.Keys = append(stored.Keys, []byte(keys.Start))
 		} else {
 			stored.Ranges = append(stored.Ranges, [2][]byte{[]byte(keys.Start), []byte(keys.End)})
 		}
 	}
-	return json.Marshal(stored)
+	encoded, err := json.Marshal(stored)
+	if len(encoded) > txn.MaxValueSize {
+		return fmt.Errorf("%w: the keys and parameters of job %q take %d bytes, the limit is %d; divide it into several jobs", failure.ErrTooLarge, j.ID, len(encoded), txn.MaxValueSize)
+	}
+	transaction.AddWrite(head.Write{Operation: head.OperationPut, Key: j.getDefinitionKey(), Value: string(encoded)})
+	return err
 }
 
 func decodeDefinition(entry tree.Entry) (Definition, error) {
@@ -95,7 +105,7 @@ func decodeDefinition(entry tree.Entry) (Definition, error) {
 	for _, bounds := range stored.Ranges {
 		ranges = append(ranges, keyrange.Range{Start: string(bounds[0]), End: string(bounds[1])})
 	}
-	return Definition{keyrange.NewSet(ranges...), stored.Description, stored.Parameters}, err
+	return Definition{keyrange.NewSet(ranges...), stored.Description, stored.Parameters, stored.Predecessors}, err
 }
 
 func decodeEntry[T storedDefinition | Record](entry tree.Entry) (decoded T, _ error) {
@@ -133,13 +143,16 @@ func readRecord(run *engine.Run, id string) (Record, error) {
 	return decodeRecord(entries[0])
 }
 
-// writeRecord also deletes the definition and the progress of a finished job.
+// writeRecord also deletes the definition, the progress and the batch log of a finished job.
 func writeRecord(transaction *txn.Transaction, record Record) error {
 	encoded, err := json.Marshal(record)
 	transaction.AddWrite(head.Write{Operation: head.OperationPut, Key: recordPrefix + record.ID, Value: string(encoded)})
 	if record.State.IsFinished() {
 		transaction.AddWrite(head.Write{Operation: head.OperationDelete, Key: record.getDefinitionKey()})
 		transaction.AddWrite(head.Write{Operation: head.OperationDelete, Key: progressPrefix + record.ID})
+		if !record.Kind.IsRemoval() {
+			transaction.DeleteRange(head.DeletedRange{Keys: getBatchLogKeys(record.ID)})
+		}
 	}
 	return err
 }
@@ -159,21 +172,6 @@ func readJob(run *engine.Run, id string) (*Job, error) {
 		job.Definition, err = decodeDefinition(entries[0])
 	}
 	return job, err
-}
-
-// readOverlappingIDs returns the jobs with a definition under prefix whose scopes overlap scope.
-func readOverlappingIDs(run *engine.Run, prefix string, scope keyrange.Set) (ids []string, _ error) {
-	entries, err := run.Source.GetRange(run.Context, read.Scan{Keys: keyrange.ForPrefix(prefix)})
-	for _, entry := range entries {
-		definition, err := decodeDefinition(entry)
-		if err != nil {
-			return nil, err
-		}
-		if slices.ContainsFunc(definition.Scope, scope.OverlapsRange) {
-			ids = append(ids, entry.Key[len(prefix):])
-		}
-	}
-	return ids, err
 }
 
 // LoadJob returns the current state of the job with id, or failure.ErrNotFound. A finished job has no Definition.

@@ -36,10 +36,9 @@ type CancellationResult struct {
 // ReversalScan finds what the cancellation of a job has to write. The versions of a cancellation
 // are not in the batch log, so a scan after an interruption finds only the remaining keys.
 type ReversalScan struct {
-	// Job is in StateCanceling, and Timestamp covers all its commits in Keys.
-	Job       *Job
-	Keys      keyrange.Set
-	Timestamp uint64
+	// Job is in StateCanceling. Keys is a part of its scope.
+	Job  *Job
+	Keys keyrange.Set
 	// IsDerivedKey, if set, selects the keys that the writes of other keys maintain.
 	IsDerivedKey    func(key string) bool
 	CompanionSuffix string
@@ -48,11 +47,16 @@ type ReversalScan struct {
 	Result CancellationResult
 }
 
-// VisitReversals passes the reversals to visit in key order.
+// VisitReversals passes the reversals to visit in key order. The batch that writes one must check that Current is still current.
 func (s *ReversalScan) VisitReversals(ctx context.Context, visit func(Reversal) error) error {
 	log := s.Job.NewBatchLog()
 	s.Result = CancellationResult{}
 	if batchCount, err := log.LoadAllBatches(ctx); err != nil || batchCount == 0 {
+		return err
+	}
+	// A later commit ends the reversal of its key, so the scan must reach the present.
+	timestamp, err := loadMaxCommitTimestamp(ctx, s.Job.Engine, s.Keys)
+	if err != nil {
 		return err
 	}
 	var page []Reversal
@@ -73,7 +77,7 @@ func (s *ReversalScan) VisitReversals(ctx context.Context, visit func(Reversal) 
 		return visitErr == nil
 	}
 	for _, keys := range s.Keys {
-		_, _, err := s.Job.Engine.GetReader().ScanVersionsAfter(read.WithoutValues(ctx), keys, s.Job.Cutoff, max(s.Job.Cutoff, s.Timestamp), addVersion)
+		_, _, err := s.Job.Engine.GetReader().ScanVersionsAfter(read.WithoutValues(ctx), keys, s.Job.Cutoff, max(timestamp, s.Job.UpdateTimestamp), addVersion)
 		if err := cmp.Or(visitErr, err); err != nil {
 			return err
 		}

@@ -10,9 +10,7 @@ import (
 
 	"github.com/nuvola-fleet/ledger/internal/base/failure"
 	"github.com/nuvola-fleet/ledger/internal/engine"
-	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
-	"github.com/nuvola-fleet/ledger/internal/txn"
 )
 
 const digestSize = 16
@@ -28,6 +26,8 @@ type Request struct {
 	// Parameters is the stored input. InputDigest identifies any other input.
 	Parameters  json.RawMessage
 	InputDigest string
+	// KeepsRawImports lets the overlapping jobs of KindImport continue. It is for one that replaces no value.
+	KeepsRawImports bool
 	// PrepareStart, if not nil, is called if no job has ID. After an error, no job is stored. firstBatch, if not nil, runs in the
 	// transaction that starts the job, so no commit lies between its writes and the cutoff.
 	PrepareStart func(context.Context) (firstBatch func(*Batch) error, err error)
@@ -62,9 +62,6 @@ func (r Request) checkRepetition(stored Record) error {
 	}
 	return nil
 }
-
-// errRemovalUnfinished means that an overlapping removal has started since finishRemovals.
-var errRemovalUnfinished = errors.New("an overlapping removal is unfinished")
 
 // StartJob returns the job with r.ID, which it stores first if there is none.
 func (r Request) StartJob(ctx context.Context, e *engine.Engine) (*Job, error) {
@@ -110,12 +107,12 @@ func (r Request) createJob(ctx context.Context, e *engine.Engine) (job *Job, err
 		if job, err = readJob(run, r.ID); !errors.Is(err, failure.ErrNotFound) {
 			return err
 		}
-		job = &Job{Record: r.newRecord(), Definition: Definition{r.Scope, r.Description, r.Parameters}, Engine: e}
+		job = &Job{Record: r.newRecord(), Definition: Definition{Scope: r.Scope, Description: r.Description, Parameters: r.Parameters}, Engine: e}
 		run.Transaction.RequireCommitAfter(minCutoff)
-		if err := job.writeStart(run); err != nil || firstBatch == nil {
+		if err := job.writeStart(run, r.KeepsRawImports); err != nil || firstBatch == nil {
 			return err
 		}
-		return firstBatch(&Batch{run, r.ID})
+		return firstBatch(&Batch{run, job})
 	})
 	if err == nil && job.Cutoff == 0 {
 		job.Cutoff, job.UpdateTimestamp = commit.Timestamp, commit.Timestamp
@@ -123,50 +120,19 @@ func (r Request) createJob(ctx context.Context, e *engine.Engine) (job *Job, err
 	return job, err
 }
 
-// writeStart stores j, and supersedes the imports and restores that overlap it.
-func (j *Job) writeStart(run *engine.Run) error {
+// writeStart stores j, and interrupts the imports and restores that overlap it.
+func (j *Job) writeStart(run *engine.Run, keepsRawImports bool) error {
 	// Overlapping removals are safe beside each other, so their starts need not conflict.
 	if !j.Kind.IsRemoval() {
-		if ids, err := readOverlappingIDs(run, removalDefinitionPrefix, j.Scope); err != nil {
+		if err := j.requireNoRemoval(run); err != nil {
 			return err
-		} else if len(ids) > 0 {
-			return errRemovalUnfinished
 		}
 	}
-	ids, err := readOverlappingIDs(run, importDefinitionPrefix, j.Scope)
-	if err != nil {
+	if err := j.interruptImports(run, keepsRawImports); err != nil {
 		return err
 	}
-	for _, id := range ids {
-		superseded, err := readRecord(run, id)
-		if err != nil {
-			return err
-		}
-		superseded.State, superseded.SupersededBy = StateSuperseded, j.ID
-		if err := writeRecord(run.Transaction, superseded); err != nil {
-			return err
-		}
-	}
-	definition, err := j.encodeDefinition()
-	if err != nil {
+	if err := j.writeDefinition(run.Transaction); err != nil {
 		return err
 	}
-	if len(definition) > txn.MaxValueSize {
-		return fmt.Errorf("%w: the keys and parameters of job %q take %d bytes, the limit is %d; divide it into several jobs", failure.ErrTooLarge, j.ID, len(definition), txn.MaxValueSize)
-	}
-	run.Transaction.AddWrite(head.Write{Operation: head.OperationPut, Key: j.getDefinitionKey(), Value: string(definition)})
 	return writeRecord(run.Transaction, j.Record)
-}
-
-// finishRemovals completes the started removals that overlap scope.
-func finishRemovals(ctx context.Context, e *engine.Engine, scope keyrange.Set) error {
-	ids, err := runReadStep(ctx, e, func(run *engine.Run) ([]string, error) {
-		return readOverlappingIDs(run, removalDefinitionPrefix, scope)
-	})
-	for _, id := range ids {
-		if _, err := ResumeJob(ctx, e, id); err != nil && !errors.Is(err, ErrCanceled) {
-			return fmt.Errorf("finish the earlier job %q: %w", id, err)
-		}
-	}
-	return err
 }

@@ -5,7 +5,7 @@ const removalTests = "internal/engine/removal"
 // removalMutations break range deletion, erasure and retention.
 var removalMutations = []Mutation{
 	{"job-batch-skips-validation", "internal/jobs", "TestStalledCallCommitsNothingAfterItsJobHasFinished", []Edit{
-		{"internal/jobs/jobs.go", `err == nil && record.State != j.State`, `record.ID == ""`},
+		{"internal/jobs/jobs.go", `err == nil && record.UpdateTimestamp != j.UpdateTimestamp`, `record.ID == ""`},
 	}},
 	{"job-accepts-other-scope", "internal/jobs", "TestJobRefusesReusedID", []Edit{
 		{"internal/jobs/start.go", `stored.ScopeDigest != expected.ScopeDigest`, `false`},
@@ -14,7 +14,20 @@ var removalMutations = []Mutation{
 		{"internal/jobs/start.go", `!j.Kind.IsRemoval()`, `false`},
 	}},
 	{"job-supersedes-no-import", "internal/jobs", "TestStalledCallCommitsNothingAfterItsJobHasFinished", []Edit{
-		{"internal/jobs/start.go", `= StateSuperseded, j.ID`, `= StateRunning, j.ID`},
+		{"internal/jobs/start.go", `j.interruptImports(run, keepsRawImports)`, `j.requireNoRemoval(run)`},
+		{"internal/jobs/overlap.go", `!j.Kind.replacesScope()`, `true`},
+	}},
+	{"job-batch-ignores-interruption", "internal/jobs", "TestStalledCancellationCommitsNothingAfterInterruption", []Edit{
+		{"internal/jobs/jobs.go", `err == nil && record.UpdateTimestamp != j.UpdateTimestamp`, `err == nil && record.State != j.State`},
+	}},
+	{"removal-interrupts-no-import", "internal/jobs", "TestPartialRemovalLeavesImportListedAndCancelable", []Edit{
+		{"internal/jobs/overlap.go", `earlier.State != StateInterrupted`, `false`},
+	}},
+	{"cancellation-ignores-later-import", "internal/jobs", "TestImportsAreCanceledInReverseOrder", []Edit{
+		{"internal/jobs/cancel.go", `slices.Contains(later.Predecessors, j.ID)`, `slices.Contains(later.Predecessors, "")`},
+	}},
+	{"cancellation-reverts-later-commit", "internal/jobs", "TestCancellationRevertsOnlyOwnVersions", []Edit{
+		{"internal/jobs/reversal.go", `page = page[:last]`, ``},
 	}},
 	{"cutoff-misses-earlier-commit", removalTests, "TestCutoffCoversEarlierCommitOfClockAhead", []Edit{
 		{"internal/jobs/start.go", `RequireCommitAfter(minCutoff)`, `RequireCommitAfter(0 * minCutoff)`},
