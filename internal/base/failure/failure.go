@@ -34,6 +34,9 @@ var (
 	ErrIndexNotReady  = errors.New("index is not ready")
 	ErrSchemaMismatch = errors.New("declared schema does not match the database")
 
+	ErrLeaseHeld = errors.New("the lease is held")
+	ErrLeaseLost = errors.New("the lease is lost")
+
 	// ErrFenced means that a fence on the keys is above the caller's version.
 	ErrFenced = errors.New("schema version is outdated")
 	// ErrReclaimed means that garbage collection has overwritten a node. The
