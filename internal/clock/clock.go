@@ -136,5 +136,8 @@ func (c *Clock) GetConfirmedTime() (confirmedTime time.Time, isKnown bool) {
 // GetLatestTime returns a time that neither the wall clock nor the store's clock can lower alone.
 func (c *Clock) GetLatestTime() time.Time {
 	reading := c.readClocks()
-	return getLaterTime(reading.getTime(reading.source), reading.bounds.Latest)
+	if reading.isDecided && reading.source == sourceStore {
+		return reading.bounds.Latest
+	}
+	return getLaterTime(reading.wallTime, reading.bounds.Latest)
 }
