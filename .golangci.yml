@@ -19,6 +19,7 @@ linters:
     - errname
     - errorlint
     - exhaustive
+    - forbidigo
     - gocheckcompilerdirectives
     - gocritic
     - godox
@@ -132,6 +133,19 @@ linters:
           files: ["**/internal/txn/**", "!$test"]
           deny:
             - pkg: github.com/nuvola-fleet/ledger/internal/engine
+        # The protocol reaches a head only through package partition.
+        protocol:
+          files: ["**/internal/txn/**", "**/internal/read/**", "**/internal/feed/**", "**/internal/conflict/**", "!$test"]
+          deny:
+            - pkg: github.com/nuvola-fleet/ledger/internal/delivery/peer
+            - pkg: github.com/nuvola-fleet/ledger/internal/delivery/outbox
+            - pkg: github.com/nuvola-fleet/ledger/internal/partition/cache
+            - pkg: github.com/nuvola-fleet/ledger/internal/partition/writer
+            - pkg: github.com/nuvola-fleet/ledger/internal/placement
+    forbidigo:
+      forbid:
+        - pattern: \.(Peers|IsPartial|Partial)$
+          msg: ask the view what it proves, or move the decision into package partition
     exhaustive:
       default-signifies-exhaustive: true
     govet:
@@ -145,6 +159,10 @@ linters:
     presets:
       - std-error-handling # Unchecked Close, Flush, Remove and Print calls.
     rules:
+      - path-except: ^internal/(txn|read|feed|conflict)/
+        linters: [forbidigo]
+      - path: _test\.go$
+        linters: [forbidigo]
       # Doc comments are mandatory in the public packages only.
       - path: ^(internal|cmd|examples)/
         linters: [revive]

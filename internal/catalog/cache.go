@@ -57,8 +57,8 @@ func LoadCatalog(ctx context.Context, e *engine.Engine) (*Catalog, error) {
 	session := NewCurrentSession(e)
 	if GetCatalogCache(e).Newest.Load() == nil {
 		// In a small database, these have the upper levels of whatever the call reads after the catalog.
-		reader.PrefetchNamespace(ctx, keyrange.TableNamespace)
-		reader.PrefetchNamespace(ctx, keyrange.UserNamespace)
+		reader.Partitions.Prefetcher.PrefetchNamespace(ctx, keyrange.TableNamespace)
+		reader.Partitions.Prefetcher.PrefetchNamespace(ctx, keyrange.UserNamespace)
 	}
 	c, err := ReadCatalog(ctx, session)
 	if err != nil {

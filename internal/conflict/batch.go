@@ -68,5 +68,5 @@ func (r *Resolver) resolveBatch(ctx context.Context, view *partition.View, batch
 	if err != nil {
 		return err
 	}
-	return r.Partitions.SubmitBatch(ctx, view, slices.DeleteFunc(requests, func(request *head.Request) bool { return request == nil }))
+	return r.Partitions.SubmitResolves(ctx, view, slices.DeleteFunc(requests, func(request *head.Request) bool { return request == nil }))
 }

@@ -37,7 +37,7 @@ func (r *Resolver) BoundCommitTimestamps(ctx context.Context, owners []head.Owne
 	err := background.RunParallel(ctx, len(starts), func(ctx context.Context, index int) error {
 		for keys := keysByStart[starts[index]]; len(keys) > 0; { // The directory may lack a split.
 			r.Telemetry.CountEvent(telemetry.IntentLookedUp)
-			view, err := r.Partitions.LoadPartialView(ctx, head.Extent{Keys: keyrange.ForKey(keys[0])}, freshness)
+			view, err := r.Partitions.LoadExtent(ctx, head.Extent{Keys: keyrange.ForKey(keys[0])}, freshness)
 			if err != nil {
 				return err
 			}

@@ -71,7 +71,7 @@ func (r *Resolver) cleanUpIntent(ctx context.Context, start string, owner *head.
 	if err := background.SleepFor(ctx, toDuration(owner.Expiry)); err != nil {
 		return err
 	}
-	view, err := r.Partitions.LoadPartialView(ctx, head.Extent{Keys: keyrange.ForKey(start), Attempt: owner.Attempt}, r.Partitions.RequireFresh())
+	view, err := r.Partitions.LoadExtent(ctx, head.Extent{Keys: keyrange.ForKey(start), Attempt: owner.Attempt}, r.Partitions.RequireFresh())
 	if err != nil || view.FindIntent(owner.ID) == nil {
 		return err
 	}
@@ -104,7 +104,7 @@ func (r *Resolver) startResolvingParticipants(owner *head.Owner, status head.Sta
 	freshness := r.Partitions.RequireFresh()
 	for _, key := range owner.Participants {
 		r.Tasks.StartTask(policy.CleanupTimeout, func(ctx context.Context) {
-			if view, err := r.Partitions.LoadPartialView(ctx, head.Extent{Keys: keyrange.ForKey(key)}, freshness); err == nil {
+			if view, err := r.Partitions.LoadExtent(ctx, head.Extent{Keys: keyrange.ForKey(key)}, freshness); err == nil {
 				r.StartResolving(view, keyrange.ForKey(key), status)
 			}
 		})

@@ -83,7 +83,7 @@ func (r *Resolver) loadStatus(ctx context.Context, attempt head.Attempt, freshne
 		return status, nil, nil
 	}
 	r.Telemetry.CountEvent(telemetry.IntentLookedUp)
-	view, err := r.Partitions.LoadPartialView(ctx, head.Extent{Keys: keyrange.ForKey(attempt.PrimaryKey), Attempt: attempt}, freshness)
+	view, err := r.Partitions.LoadExtent(ctx, head.Extent{Keys: keyrange.ForKey(attempt.PrimaryKey), Attempt: attempt}, freshness)
 	if err != nil {
 		return head.Status{}, nil, err
 	}
@@ -114,8 +114,7 @@ func (r *Resolver) GetStatusFrom(ctx context.Context, source, intentView *partit
 	if err == nil && status.IsPresumed {
 		return r.ConfirmAbort(ctx, intentView, status)
 	}
-	// An owner keeps a committed intent until its next PUT.
-	if r.mayAwaitBatch(intentView, intentView.FindIntent(owner.ID)) && (!intentView.IsPartial() || err == nil && status.State == head.StatePending) {
+	if r.mayAwaitBatch(intentView, intentView.FindIntent(owner.ID)) && r.Partitions.Planner.NeedsCleanup(intentView, err == nil && status.State == head.StatePending) {
 		r.noticeExpiredIntent(intentView, *owner, false)
 	}
 	if err != nil || isValid || status.State != head.StatePending {
@@ -134,7 +133,7 @@ func (r *Resolver) ValidateUnlockedReads(ctx context.Context, owner *head.Owner,
 	changed := make([]bool, len(views))
 	err = background.RunParallel(ctx, len(views), func(ctx context.Context, index int) error {
 		read := owner.UnlockedReads[index]
-		view, err := r.Partitions.LoadPartialView(ctx, head.Extent{Keys: read.Keys}, freshness)
+		view, err := r.Partitions.LoadExtent(ctx, head.Extent{Keys: read.Keys}, freshness)
 		if err != nil {
 			return err
 		}
@@ -230,7 +229,7 @@ func (r *Resolver) StartResolving(view *partition.View, keys keyrange.Range, sta
 }
 
 func (r *Resolver) reloadAndResolve(ctx context.Context, keys keyrange.Range, status head.Status) {
-	view, err := r.Partitions.LoadPartialView(ctx, head.Extent{Keys: keyrange.ForKey(keys.Start)}, r.Partitions.RequireFresh())
+	view, err := r.Partitions.LoadExtent(ctx, head.Extent{Keys: keyrange.ForKey(keys.Start)}, r.Partitions.RequireFresh())
 	if err != nil {
 		r.Telemetry.ReportFailure(ctx, "resolve intent", err)
 		return
@@ -240,9 +239,14 @@ func (r *Resolver) reloadAndResolve(ctx context.Context, keys keyrange.Range, st
 
 // StartResolvingLater is StartResolving for an attempt whose waiters are about to write
 // its heads, and would lose races against its PUTs. It reloads the head, which they may have resolved.
-func (r *Resolver) StartResolvingLater(keys keyrange.Range, status head.Status) {
+func (r *Resolver) StartResolvingLater(view *partition.View, keys keyrange.Range, status head.Status) {
+	delay := r.Partitions.Planner.GetContendedResolveDelay(view)
+	if delay == 0 {
+		r.StartResolving(view, keys, status)
+		return
+	}
 	r.Tasks.StartTask(policy.CleanupTimeout, func(ctx context.Context) {
-		if background.SleepUnless(ctx, r.Store.GetDelay(2*policy.PrewriteDuration), r.Tasks.GetDraining()) != nil { // They prewrite and commit.
+		if background.SleepUnless(ctx, delay, r.Tasks.GetDraining()) != nil {
 			return
 		}
 		r.reloadAndResolve(ctx, keys, status)

@@ -148,7 +148,7 @@ func FollowChanges[Timestamp ~uint64](ctx context.Context, reader read.Reader, s
 		cancel()
 		f.workers.Wait()
 		for _, s := range f.segments {
-			s.cancelSubscription()
+			s.watch.Cancel()
 		}
 	}()
 	f.findLastLoadedTimestamp = sync.OnceValues(func() (uint64, error) {

@@ -4,10 +4,10 @@ import (
 	"context"
 	"time"
 
-	"github.com/nuvola-fleet/ledger/internal/delivery/peer"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
 	"github.com/nuvola-fleet/ledger/internal/format/tree"
+	"github.com/nuvola-fleet/ledger/internal/partition"
 	"github.com/nuvola-fleet/ledger/internal/policy"
 )
 
@@ -32,17 +32,9 @@ type segment struct {
 	// worker is set from the start of the next read until its segments replace this one.
 	worker *worker
 	// The next read is due interval after readAt, or once hints has a value.
-	readAt      time.Time
-	interval    time.Duration
-	hints       chan bool
-	unsubscribe func()
-}
-
-func (s *segment) cancelSubscription() {
-	if s.unsubscribe != nil {
-		s.unsubscribe()
-	}
-	s.hints, s.unsubscribe = nil, nil
+	readAt   time.Time
+	interval time.Duration
+	watch    partition.Watch
 }
 
 func (f *follower) getIdleInterval(isSubscribed bool) time.Duration {
@@ -51,14 +43,14 @@ func (f *follower) getIdleInterval(isSubscribed bool) time.Duration {
 
 func (f *follower) isDue(s *segment, now time.Time, required uint64) bool {
 	select {
-	case isNotified := <-s.hints:
-		if s.cancelSubscription(); isNotified {
+	case isNotified := <-s.watch.Hints:
+		if s.watch.Cancel(); isNotified {
 			return true
 		}
 	default:
 	}
 	interval := s.interval
-	if s.hints != nil {
+	if s.watch.Hints != nil {
 		interval = policy.FeedRefreshInterval
 	}
 	return now.Sub(s.readAt) >= interval || s.timestamp < max(required, f.getRefreshTimestamp(s.keys))
@@ -70,12 +62,7 @@ func (f *follower) scheduleRead(s *segment, readAt time.Time, lastInterval time.
 		return
 	}
 	s.interval = min(max(2*lastInterval, f.reader.Settings.PollInterval), f.getIdleInterval(false))
-	if peers := f.reader.Partitions.Peers; peers != nil {
-		s.hints = make(chan bool, 1)
-		s.unsubscribe = peers.AddSubscription(s.start, &peer.Subscription{
-			Read: head.Read{Keys: s.keys, Revision: s.revision, Observed: s.observed}, MaxAge: f.getIdleInterval(true), Hints: s.hints,
-		})
-	}
+	s.watch = f.reader.Partitions.Watcher.WatchRange(s.start, head.Read{Keys: s.keys, Revision: s.revision, Observed: s.observed}, f.getIdleInterval(true))
 }
 
 // startWorkers starts the reads that are due.
@@ -84,7 +71,7 @@ func (f *follower) startWorkers(ctx context.Context) {
 	now, required := time.Now(), f.getRequiredTimestamp()
 	for _, s := range f.segments {
 		if s.worker == nil && f.isDue(s, now, required) {
-			s.cancelSubscription()
+			s.watch.Cancel()
 			s.worker, s.readAt = &worker{feed: f, end: s.keys.End, rest: f.scanned.selectRange(s.keys), ceiling: f.ceiling.Load()}, now
 			started, f.workerCount = append(started, s.worker), f.workerCount+1
 		}
@@ -142,13 +129,13 @@ func (f *follower) appendSegment(segments []*segment, s *segment) []*segment {
 	}
 	keys := s.keys
 	if last := len(segments) - 1; last >= 0 && segments[last].worker == nil && segments[last].start == s.start && segments[last].keys.End == keys.Start {
-		segments[last].cancelSubscription()
+		segments[last].watch.Cancel()
 		keys.Start, segments = segments[last].keys.Start, segments[:last]
 	}
 	start, end := f.scanned.findOverlap(keys)
 	timestamp := f.scanned[start:end].getMinTimestamp()
 	if keys != s.keys || timestamp < s.timestamp {
-		s.cancelSubscription()
+		s.watch.Cancel()
 		s = &segment{keys: keys, start: s.start}
 	}
 	s.timestamp = timestamp

@@ -18,9 +18,6 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/read"
 )
 
-// partialViewEntryCount is the count of changes that a worker first asks an owner for.
-const partialViewEntryCount = 2048
-
 // chunk is all changes between the previous positions of some keys and progress.
 type chunk struct {
 	changes  []tree.Entry
@@ -96,7 +93,7 @@ func (w *worker) loadView(ctx context.Context, freshness partition.Freshness) (*
 	if w.hasBacklog() {
 		return w.feed.reader.Partitions.LoadHead(ctx, w.getKeys().Start, freshness)
 	}
-	return w.feed.reader.Partitions.LoadPartialView(ctx, head.Extent{Keys: w.getKeys()}, freshness)
+	return w.feed.reader.Partitions.LoadExtent(ctx, head.Extent{Keys: w.getKeys()}, freshness)
 }
 
 // readHead reads the first keys of w.rest, which view owns. It may stop before the end of view.
@@ -167,9 +164,9 @@ func (w *worker) selectTimestamp(ctx context.Context, view *partition.View, s *s
 		timestamp, s.observed = max(timestamp, status.Timestamp), append(s.observed, status.ID)
 		resolves = append(resolves, &head.Request{Kind: head.KindResolve, RoutingKey: s.keys.Start, Status: status})
 	}
-	if err == nil && min(timestamp, w.feed.ceiling.Load()) > view.Clock && !view.IsPartial() && r.Partitions.Directory.Format.IsWritable() {
-		// The PUT that the clock needs saves that of the resolution. An owner adds its deferred Resolves itself.
-		err = r.Partitions.SubmitBatch(ctx, view, resolves)
+	if err == nil && min(timestamp, w.feed.ceiling.Load()) > view.Clock && r.Partitions.Directory.Format.IsWritable() {
+		// The PUT that the clock needs saves that of the resolution.
+		err = r.Partitions.SubmitResolves(ctx, view, resolves)
 	}
 	return timestamp, err
 }
@@ -179,9 +176,7 @@ func (w *worker) selectTimestamp(ctx context.Context, view *partition.View, s *s
 func (w *worker) readPosition(ctx context.Context, view *partition.View, s *segment) error {
 	f, first := w.feed, w.rest[0]
 	scan := read.ChangeScan{Keys: first.keys.IntersectRange(s.keys).IntersectRange(view.Keys), After: first.timestamp, Until: s.timestamp, ReadAheadSize: w.readAheadSize}
-	if view.IsPartial() {
-		scan.ExpectedCount = partialViewEntryCount
-	}
+	scan.ExpectedCount = view.GetScanBatchSize()
 	if scan.After < scan.Until {
 		if err := w.checkFloors(view, scan); err != nil {
 			return err
@@ -191,7 +186,7 @@ func (w *worker) readPosition(ctx context.Context, view *partition.View, s *segm
 			if w.totalSize += getMemorySize(&change); f.selection.SelectsKey(change.Key) {
 				w.addChange(ctx, change, scan.Until)
 			}
-			if stopErr = ctx.Err(); stopErr == nil && view.IsPartial() && w.hasBacklog() {
+			if stopErr = ctx.Err(); stopErr == nil && view.MayExpire() && w.hasBacklog() {
 				stopErr = failure.ErrNotInPartialView
 			}
 			return stopErr == nil

@@ -7,8 +7,12 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/format/head"
 )
 
-// SubmitBatch queues requests for one PUT of view's head, and waits for them. It drops those whose keys have left that head.
-func (m *Manager) SubmitBatch(ctx context.Context, view *View, requests []*head.Request) error {
+// SubmitResolves queues Resolves for one PUT of view's head, and waits for them. It drops those whose keys have left that head.
+// It leaves those of a partial view to the owner, which has deferred them.
+func (m *Manager) SubmitResolves(ctx context.Context, view *View, requests []*head.Request) error {
+	if view.IsPartial() {
+		return nil
+	}
 	batch := make([]*delivery.Pending, len(requests))
 	for index, request := range requests {
 		batch[index] = delivery.NewPending(request)

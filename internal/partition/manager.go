@@ -36,6 +36,11 @@ type Manager struct {
 	Maintenance *maintenance.Service
 	Writers     *writer.Table
 	Oracle      *oracle.Oracle
+	Planner     Planner
+	Prefetcher  Prefetcher
+	Watcher     Watcher
+	Turns       Turns
+	Barriers    Barriers
 	// Peers is nil in store-only mode.
 	Peers *peer.Service
 	// OnFinalStatus sees the final statuses that peers report. It must be set before JoinPeers.
@@ -61,6 +66,7 @@ func NewManager(client *storeio.Client, dir *directory.Directory) *Manager {
 		Services: client.Services, Store: client, Directory: dir, Objects: objects.NewStore(client, dir.Names, nodeBudget),
 		Oracle: oracle.NewOracle(client, dir.Names),
 	}
+	m.Planner, m.Prefetcher, m.Watcher, m.Turns, m.Barriers = Planner{m}, Prefetcher{m}, Watcher{m}, Turns{m}, Barriers{m}
 	m.heads = cache.NewHeads(client, dir.Names, headBudget, routeHost{m})
 	m.heads.LendSpace(m.Objects.BorrowCacheSpace)
 	cache.FollowMemoryLimit(m.Tasks.GetContext(), m.Settings.CacheSize, m.GetCacheSize, m.setCacheBudget)
@@ -82,7 +88,7 @@ func (m *Manager) JoinPeers() {
 		m.Peers = peer.NewService(m.Store, m.Directory.Names, routeHost{m}, m.Objects)
 		m.Writers.ServePeers(m.Peers)
 		m.Maintenance.ServePeers(m.Peers)
-		m.Peers.HandleMethod(peer.MethodPrefetchHead, "prefetch_head", m.servePrefetch)
+		m.Peers.HandleMethod(peer.MethodPrefetchHead, "prefetch_head", m.Prefetcher.servePrefetch)
 		m.Peers.ServeTurns(m.turns)
 		m.Peers.Start()
 	}

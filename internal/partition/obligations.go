@@ -55,7 +55,7 @@ func (s *Submission) finishBlockingFlush(ctx context.Context, result Result) boo
 		return false
 	}
 	if !m.Maintenance.IsRunning(view.Keys.Start) {
-		if s.wasLongLived || m.IsIndirect(view) && m.Store.IsLongLived() { // Hundreds of new instances may wait for one combiner.
+		if s.wasLongLived || m.Planner.IsIndirect(view) && m.Store.IsLongLived() { // Hundreds of new instances may wait for one combiner.
 			return false
 		}
 		m.Maintenance.StartMaintenance(view)

@@ -31,21 +31,21 @@ func GetFirstPosition(extent head.Extent) directory.Position {
 	return directory.Position{Key: extent.Keys.Start}
 }
 
-// LoadPartialView returns a view of the head that owns the first of extent.Keys in scan
+// LoadExtent returns a view of the head that owns the first of extent.Keys in scan
 // order. In peer mode that is usually a partial view: see head.PartialView.
-func (m *Manager) LoadPartialView(ctx context.Context, extent head.Extent, freshness Freshness) (*View, error) {
+func (m *Manager) LoadExtent(ctx context.Context, extent head.Extent, freshness Freshness) (*View, error) {
 	return m.loadPosition(ctx, GetFirstPosition(extent), demand{freshness, &extent})
 }
 
-// LoadWidePartialView is LoadHead that accepts a partial view with all intents.
-func (m *Manager) LoadWidePartialView(ctx context.Context, key string, freshness Freshness) (*View, error) {
+// LoadAllIntents is LoadHead that accepts a partial view with all intents.
+func (m *Manager) LoadAllIntents(ctx context.Context, key string, freshness Freshness) (*View, error) {
 	return m.loadPosition(ctx, directory.Position{Key: key}, demand{freshness, &head.Extent{}})
 }
 
-// LoadRangePartialViews is LoadRange that accepts partial views with the intents in keys.
-func (m *Manager) LoadRangePartialViews(ctx context.Context, keys keyrange.Range, freshness Freshness) ([]Segment, error) {
+// LoadRangeIntents is LoadRange that accepts partial views with the intents in keys.
+func (m *Manager) LoadRangeIntents(ctx context.Context, keys keyrange.Range, freshness Freshness) ([]Segment, error) {
 	return m.loadSegments(ctx, keys, func(ctx context.Context, rest keyrange.Range) (*View, error) {
-		return m.LoadPartialView(ctx, head.NewExtent(rest), freshness)
+		return m.LoadExtent(ctx, head.NewExtent(rest), freshness)
 	})
 }
 
@@ -57,72 +57,9 @@ func getWideExtent(view *View) *head.Extent {
 	return &head.Extent{Attempt: view.Partial.Attempt}
 }
 
-// MayRetryPartialView reports whether a read of view that has failed with err, after retryCount retries, continues with another partial view.
-func MayRetryPartialView(view *View, err error, retryCount int) bool {
+// MayReloadExtent reports whether a read of view that has failed with err, after retryCount retries, continues with another partial view.
+func MayReloadExtent(view *View, err error, retryCount int) bool {
 	return view.IsPartial() && errors.Is(err, failure.ErrReclaimed) && retryCount < policy.MaxPartialViewRetryCount
-}
-
-func (m *Manager) loadFromOwnerCache(ctx context.Context, keys keyrange.Range, freshness Freshness, callOwner func(string, *head.Extent) (*View, error)) (*View, error) {
-	key := keys.Start
-	if m.Peers == nil {
-		return m.LoadHead(ctx, key, freshness)
-	}
-	start, err := m.Directory.FindStart(ctx, directory.Position{Key: key})
-	if err != nil {
-		return nil, err
-	}
-	extent := head.Extent{Keys: keys}
-	if cached := m.heads.GetView(start); cached != nil && cached.Phase == head.PhaseForwarding {
-		return m.LoadPartialView(ctx, extent, Freshness{MaxAge: freshness.MaxAge})
-	}
-	view, err := callOwner(start, &extent)
-	if err == nil && view.IsActive() && view.Keys.ContainsKey(key) {
-		return view, nil
-	}
-	if err == nil {
-		freshness.Sequence = 0
-	}
-	return m.LoadPartialView(ctx, extent, freshness)
-}
-
-// PreviewKey returns a view with key's intents, for a decision that affects only speed. If the
-// head has an owner, that is a partial view of the last revision that the owner knows, whatever freshness says.
-func (m *Manager) PreviewKey(ctx context.Context, key string, freshness Freshness) (*View, error) {
-	return m.PreviewRange(ctx, keyrange.ForKey(key), freshness)
-}
-
-// PreviewRange is PreviewKey for those of keys that are in the head of the first.
-func (m *Manager) PreviewRange(ctx context.Context, keys keyrange.Range, freshness Freshness) (*View, error) {
-	return m.loadFromOwnerCache(ctx, keys, freshness, func(start string, extent *head.Extent) (*View, error) {
-		return m.Peers.LoadPartialView(ctx, start, Freshness{}, extent)
-	})
-}
-
-// GroupKeysByHead divides keys among their heads, by the directory.
-func (m *Manager) GroupKeysByHead(ctx context.Context, keys []string) (groups [][]string, _ error) {
-	indexes := map[string]int{}
-	for _, key := range keys {
-		start, err := m.Directory.FindStart(ctx, directory.Position{Key: key})
-		if err != nil {
-			return nil, err
-		}
-		index, found := indexes[start]
-		if !found {
-			index, indexes[start], groups = len(groups), len(groups), append(groups, nil)
-		}
-		groups[index] = append(groups[index], key)
-	}
-	return groups, nil
-}
-
-// LocateHead is PreviewKey for the plan of a write. Its keys share a call, or a recent reply, so the view may lack key's intents.
-func (m *Manager) LocateHead(ctx context.Context, key string, freshness Freshness) (*View, error) {
-	return m.loadFromOwnerCache(ctx, keyrange.ForKey(key), freshness, func(start string, extent *head.Extent) (*View, error) {
-		if view := m.replies.FindRecentPartialView(start, freshness.MaxAge); view != nil {
-			return view, nil
-		}
-		return m.locations.ShareCall(ctx, start, func() (*View, error) { return m.Peers.LocateHead(ctx, start, extent) })
-	})
 }
 
 // loadView returns a view of the head that starts at start, or objectstore.ErrNotFound.
@@ -203,14 +140,4 @@ func (h routeHost) NoticeReply(view *View, statuses []head.Status) {
 // FindRevisionBefore returns a revision of the head at keys.Start that owned all of keys, and was stored before sequence.
 func (m *Manager) FindRevisionBefore(keys keyrange.Range, sequence uint64) (revision uint64, found bool) {
 	return m.replies.FindRevisionBefore(keys, sequence)
-}
-
-// MayLackNodes reports whether the owner of view's head probably has to fetch nodes in order to search its tree.
-func (m *Manager) MayLackNodes(view *View) bool {
-	return m.Peers != nil && (view.GetTreeSize() >= uint64(m.Settings.CacheSize) || m.HasReplicas(view))
-}
-
-// HasReplicas reports whether this instance knows of replicas of view's head.
-func (m *Manager) HasReplicas(view *View) bool {
-	return m.Peers != nil && len(m.Peers.GetSliceMap(view.Keys.Start).Slices) > 0
 }

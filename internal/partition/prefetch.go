@@ -7,47 +7,113 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/base/background"
 	"github.com/nuvola-fleet/ledger/internal/delivery/peer"
 	"github.com/nuvola-fleet/ledger/internal/format/codec"
+	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
 	"github.com/nuvola-fleet/ledger/internal/format/tree"
+	"github.com/nuvola-fleet/ledger/internal/partition/directory"
+	"github.com/nuvola-fleet/ledger/internal/policy"
 )
 
-// PrefetchHead loads the head at start, and the inner nodes in its live root, into the caches of the instance that answers its reads.
-func (m *Manager) PrefetchHead(ctx context.Context, start string) error {
-	if m.Peers == nil {
-		return m.prefetchStoredHead(ctx, start)
+// Prefetcher fills caches. No result depends on it. It ignores partial views, because their reads are not cached.
+type Prefetcher struct{ manager *Manager }
+
+// StartPrefetch runs work whose only effect is on the caches. The read that needs the data reports errors.
+func (p Prefetcher) StartPrefetch(ctx context.Context, work func(context.Context) error) {
+	p.manager.Tasks.StartGoroutine(func(context.Context) {
+		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), policy.PrefetchTimeout)
+		defer cancel()
+		_ = p.manager.Tasks.RunUntilClosed(ctx, work)
+	})
+}
+
+// PrefetchVersion fetches, in the background, the nodes on the path to key in view.
+func (p Prefetcher) PrefetchVersion(ctx context.Context, view *View, key string) {
+	if _, found := view.FindBufferedVersion(key); !found && !view.IsPartial() && len(view.LiveRoot) > 0 {
+		p.StartPrefetch(ctx, func(ctx context.Context) error {
+			_, _, err := view.FindVersion(ctx, p.manager.Objects, key)
+			return err
+		})
 	}
-	if _, hasOwner := m.Peers.Mesh.FindOwner(peer.HashHead(start)); !hasOwner {
+}
+
+// ReloadHead fetches, in the background, a revision of view's head that freshness accepts.
+func (p Prefetcher) ReloadHead(ctx context.Context, view *View, freshness Freshness) {
+	if !view.IsPartial() {
+		p.StartPrefetch(ctx, func(ctx context.Context) error {
+			_, err := p.manager.LoadHead(ctx, view.Keys.Start, freshness)
+			return err
+		})
+	}
+}
+
+// StartAdvancingClock starts the PUT that a read of view's head at timestamp will need, unless an owner may combine that with others.
+func (p Prefetcher) StartAdvancingClock(ctx context.Context, view *View, timestamp uint64) {
+	if view.Clock < timestamp && p.manager.Peers == nil {
+		p.StartPrefetch(ctx, func(ctx context.Context) error {
+			_, err := p.manager.AdvanceContendedClock(ctx, view, view.Keys.Start, timestamp)
+			return err
+		})
+	}
+}
+
+// PrefetchNamespace fetches, in the background, the first head of a namespace. That needs no directory page. If the namespace
+// has only a few heads, most reads need the inner nodes in their roots, so it fetches those heads and nodes too, or has their owners do so.
+func (p Prefetcher) PrefetchNamespace(ctx context.Context, namespace string) {
+	p.StartPrefetch(ctx, func(ctx context.Context) error {
+		var starts []string
+		err := background.RunParallel(ctx, 2, func(ctx context.Context, index int) (err error) {
+			if index == 0 {
+				_, err = p.manager.Directory.FindStart(ctx, directory.Position{Key: namespace})
+				starts = append(p.manager.Directory.ListNextStarts(keyrange.ForPrefix(namespace), false, policy.MaxPrefetchedHeadCount), namespace)
+			} else if p.manager.Peers == nil {
+				_, err = p.manager.LoadHeadByStart(ctx, namespace)
+			}
+			return err
+		})
+		if err != nil || len(starts) > policy.MaxPrefetchedHeadCount {
+			return err
+		}
+		return background.RunParallel(ctx, len(starts), func(ctx context.Context, index int) error { return p.prefetchHead(ctx, starts[index]) })
+	})
+}
+
+// prefetchHead loads the head at start, and the inner nodes in its live root, into the caches of the instance that answers its reads.
+func (p Prefetcher) prefetchHead(ctx context.Context, start string) error {
+	if p.manager.Peers == nil {
+		return p.prefetchStoredHead(ctx, start)
+	}
+	if _, hasOwner := p.manager.Peers.Mesh.FindOwner(peer.HashHead(start)); !hasOwner {
 		return nil
 	}
 	// The partial view shows a revision that precedes the caller's reads, which may then need no second pass.
 	return background.RunParallel(ctx, 2, func(ctx context.Context, index int) (err error) {
 		if index == 0 {
-			_, err = m.PreviewKey(ctx, start, Freshness{})
+			_, err = p.manager.Planner.PreviewKey(ctx, start, Freshness{})
 			return err
 		}
 		var e codec.Encoder
 		e.PutString(start)
-		_, err = m.Peers.CallOwner(ctx, peer.HashHead(start), peer.MethodPrefetchHead, e.Bytes)
+		_, err = p.manager.Peers.CallOwner(ctx, peer.HashHead(start), peer.MethodPrefetchHead, e.Bytes)
 		return err
 	})
 }
 
-func (m *Manager) servePrefetch(ctx context.Context, d *codec.Decoder, e *codec.Encoder) error {
+func (p Prefetcher) servePrefetch(ctx context.Context, d *codec.Decoder, e *codec.Encoder) error {
 	start := d.GetString()
 	e.PutBool(true)
-	if err := d.FinishDecoding(); err != nil || len(m.Peers.GetSliceMap(start).Slices) > 0 {
+	if err := d.FinishDecoding(); err != nil || len(p.manager.Peers.GetSliceMap(start).Slices) > 0 {
 		return err
 	}
-	return m.prefetchStoredHead(ctx, start)
+	return p.prefetchStoredHead(ctx, start)
 }
 
-func (m *Manager) prefetchStoredHead(ctx context.Context, start string) error {
-	view, err := m.heads.LoadView(ctx, start, Freshness{})
+func (p Prefetcher) prefetchStoredHead(ctx context.Context, start string) error {
+	view, err := p.manager.heads.LoadView(ctx, start, Freshness{})
 	if err != nil {
 		return err
 	}
 	return background.RunParallel(ctx, len(view.LiveRoot), func(ctx context.Context, index int) (err error) {
 		if pointer := &view.LiveRoot[index]; pointer.Height > 0 {
-			_, err = m.Objects.GetNode(ctx, pointer.ID)
+			_, err = p.manager.Objects.GetNode(ctx, pointer.ID)
 		}
 		return err
 	})

@@ -11,7 +11,6 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/base/background"
 	"github.com/nuvola-fleet/ledger/internal/delivery/peer"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
-	"github.com/nuvola-fleet/ledger/internal/overload"
 )
 
 type partialViewID struct {
@@ -24,24 +23,10 @@ type sharedPartialViews struct {
 	calls background.SharedCalls[partialViewID, *View]
 	// recent has each result for a poll interval, as a *View by its partialViewID.
 	recent sync.Map
-	// polls has the calls of PollHead, by start key.
+	// polls has the calls of Watcher.pollHead, by start key.
 	polls singleflight.Group
 	// reservedHeads has the start keys for which a call of bypassOwner reserves the size of a GET.
 	reservedHeads sync.Map
-}
-
-// PollHead returns a recent view of the head that probably owns key, for the waits whose subscriptions no member answers. They share
-// one GET, which runs in another goroutine. It returns neither a view nor an error while the fallback budget is spent.
-func (m *Manager) PollHead(ctx context.Context, key string) (*View, error) {
-	start := m.Directory.FindKnownStart(key)
-	select {
-	case result := <-m.partialViews.polls.DoChan(start, func() (any, error) {
-		return m.bypassOwner(overload.WithPriority(m.Tasks.GetContext(), overload.PriorityWait), start, Freshness{MaxAge: (m.Settings.PollInterval + 1) / 2})
-	}):
-		return result.Val.(*View), result.Err
-	case <-ctx.Done():
-		return nil, ctx.Err()
-	}
 }
 
 // loadOwnerPartialView calls the owner. The waits that one commit wakes make one call per instance.

@@ -37,7 +37,7 @@ func (m *Manager) ReadTrees(ctx context.Context, view *View, key string, read fu
 		if err == nil {
 			return nil
 		}
-		if MayRetryPartialView(view, err, retryCount) {
+		if MayReloadExtent(view, err, retryCount) {
 			view, err = m.loadPosition(ctx, directory.Position{Key: key}, demand{m.RequireFresh(), getWideExtent(view)})
 		} else {
 			view, err = m.ReplaceStaleView(ctx, view, key, err)

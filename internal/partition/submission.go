@@ -159,6 +159,12 @@ func (s *Submission) findNextHead(ctx context.Context, last *View) (*View, error
 // applied, or may be applied later.
 func (s *Submission) MayApply() bool { return s.mayApply }
 
+// MayReplaceRequest reports whether result shows that the head has no record of the request, so that its attempt may
+// send another in its place. A member of a fleet never does: it waits for a turn at the owner instead.
+func (s *Submission) MayReplaceRequest(result Result) bool {
+	return s.manager.Peers == nil && result.View.Head.FindOutcome(s.request).Code == head.CodeNotApplied
+}
+
 // SubmitRequest sends a request without writes, which cannot be blocked or refused, and waits
 // for its outcome. If view is a partial view, the result's view may be one with all intents.
 func (m *Manager) SubmitRequest(ctx context.Context, view *View, request *head.Request) (Result, error) {

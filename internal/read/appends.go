@@ -114,7 +114,7 @@ func (r Reader) startPushingAppends(ctx context.Context, segment partition.Segme
 			continue
 		}
 		for _, keys := range mergeRanges(in.GetAppendRanges(segment.Keys)) {
-			r.startPrefetch(ctx, func(ctx context.Context) error {
+			r.Partitions.Prefetcher.StartPrefetch(ctx, func(ctx context.Context) error {
 				entry, found, err := r.findLastValue(ctx, segment.View, keys, nil)
 				if found && err == nil {
 					_, err = r.Resolver.PushAttempt(ctx, in.Attempt, entry.Timestamp)
@@ -127,5 +127,5 @@ func (r Reader) startPushingAppends(ctx context.Context, segment partition.Segme
 
 // hasNoFlips reports whether view shows that no commit has recently flipped on its head.
 func hasNoFlips(view *partition.View) bool {
-	return !view.IsPartial() && !slices.ContainsFunc(view.Statuses, func(status head.Status) bool { return status.State == head.StateCommitted })
+	return view.HasAllStatuses() && !slices.ContainsFunc(view.Statuses, func(status head.Status) bool { return status.State == head.StateCommitted })
 }

@@ -8,7 +8,6 @@ import (
 
 	"github.com/nuvola-fleet/ledger/internal/base/background"
 	"github.com/nuvola-fleet/ledger/internal/base/telemetry"
-	"github.com/nuvola-fleet/ledger/internal/delivery"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
 	"github.com/nuvola-fleet/ledger/internal/overload"
@@ -54,7 +53,7 @@ func (b *barriers) getTimeout() time.Duration {
 func (b *barriers) releaseBarriers() {
 	r, id := b.reader, b.id
 	for _, start := range b.ownerStarts {
-		r.Tasks.StartTask(b.getTimeout(), func(ctx context.Context) { _, _ = r.Partitions.Peers.ReleaseBarriers(ctx, start, id) })
+		r.Tasks.StartTask(b.getTimeout(), func(ctx context.Context) { _, _ = r.Partitions.Barriers.ReleaseBarriers(ctx, start, id) })
 	}
 	if b.ownerStarts = nil; b.stored != nil {
 		b.stored.release()
@@ -79,16 +78,13 @@ func (q *cutSearch) sampleBehindOwnerBarriers(ctx context.Context) (hasOwners bo
 	starts := b.ownerStarts
 	b.ownerStarts = nil
 	return q.callOwners(ctx, len(starts), func(ctx context.Context, index int) (*partition.View, error) {
-		return q.reader.Partitions.Peers.ReleaseBarriers(ctx, starts[index], b.id)
+		return q.reader.Partitions.Barriers.ReleaseBarriers(ctx, starts[index], b.id)
 	})
 }
 
 // placeOwnerBarriers reports whether it has placed a barrier at the owner of each target.
 func (q *cutSearch) placeOwnerBarriers(ctx context.Context) (bool, error) {
-	b, peers := &q.barriers, q.reader.Partitions.Peers
-	if peers == nil {
-		return false, nil
-	}
+	b, owners := &q.barriers, q.reader.Partitions.Barriers
 	b.id = q.reader.Settings.GetRandom()
 	delaysCommits := map[string]bool{}
 	// The samples of one stage may have intents with further status objects.
@@ -98,7 +94,7 @@ func (q *cutSearch) placeOwnerBarriers(ctx context.Context) (bool, error) {
 			isComplete, isPlaced := delaysCommits[t.start]
 			return isComplete || isPlaced && len(t.statusKeys) == 0
 		})
-		if err != nil || slices.ContainsFunc(targets, func(t target) bool { return !peers.CanPlaceBarrier(t.start) }) {
+		if err != nil || slices.ContainsFunc(targets, func(t target) bool { return !owners.CanPlaceBarrier(t.start) }) {
 			return false, err
 		}
 		if len(targets) == 0 {
@@ -111,7 +107,7 @@ func (q *cutSearch) placeOwnerBarriers(ctx context.Context) (bool, error) {
 		}
 		isPlaced, err := q.callOwners(ctx, len(targets), func(ctx context.Context, index int) (*partition.View, error) {
 			t := targets[index]
-			return peers.PlaceBarrier(ctx, t.start, delivery.Barrier{ID: b.id, Keys: limitRanges(t.keys), DelaysCommits: len(t.statusKeys) > 0, Timeout: b.getTimeout()})
+			return owners.PlaceBarrier(ctx, t.start, partition.Barrier{ID: b.id, Keys: limitRanges(t.keys), DelaysCommits: len(t.statusKeys) > 0, Timeout: b.getTimeout()})
 		})
 		if !isPlaced {
 			return false, err
@@ -204,7 +200,7 @@ func (r Reader) planBarriers(ctx context.Context, keys keyrange.Set, timeout tim
 	freshness := partition.Freshness{MaxAge: r.Store.GetDelay(policy.Timeout(r.Settings.ResultRetention / 4))}
 	groups := make([][]partition.Segment, len(keys))
 	err = background.RunParallel(ctx, len(keys), func(ctx context.Context, index int) (err error) {
-		groups[index], err = r.Partitions.LoadRangePartialViews(ctx, keys[index], freshness)
+		groups[index], err = r.Partitions.LoadRangeIntents(ctx, keys[index], freshness)
 		return err
 	})
 	if err != nil {

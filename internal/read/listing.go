@@ -60,7 +60,7 @@ func (r Reader) tryOpenListingSession(ctx context.Context, scan Scan, options Op
 	}
 	if len(segments) == 1 && scan.Limit > 0 && len(selectIntents(segments[0].View, scan.Keys)) > 0 {
 		// Fetch the page's nodes beside the status lookups.
-		r.startPrefetch(ctx, func(ctx context.Context) error { return r.fetchNodes(ctx, segments[0].View, scan) })
+		r.Partitions.Prefetcher.StartPrefetch(ctx, func(ctx context.Context) error { return r.fetchNodes(ctx, segments[0].View, scan) })
 	}
 	for _, segment := range segments {
 		r.startPushingAppends(ctx, segment)
@@ -184,10 +184,8 @@ func (s *Session) getTimestampBounds() (lowest, highest uint64) {
 	pins := slices.DeleteFunc(slices.Clone(s.pins), func(p *pin) bool { return len(p.reads) == 0 }) // An anchor may be only a status object.
 	highest, limit := s.minTimestamp, s.minTimestamp
 	for _, p := range pins {
-		if highest = max(highest, p.view.MaxCommitTimestamp); p.view.IsPartial() { // It does not list its commits.
-			limit = max(limit, p.view.MaxCommitTimestamp)
-		}
-		limit = max(limit, p.view.HistoryFloors.GetMinTimestamp(p.view.Keys, head.FloorFilter{IncludesRecords: true}))
+		highest = max(highest, p.view.MaxCommitTimestamp)
+		limit = max(limit, p.view.GetOmittedCommitBound(), p.view.HistoryFloors.GetMinTimestamp(p.view.Keys, head.FloorFilter{IncludesRecords: true}))
 	}
 	lowest, maxAge := highest, uint64(s.reader.Store.GetDelay(policy.RecentCommitAge).Microseconds())
 	for _, p := range pins {
@@ -202,12 +200,7 @@ func (s *Session) getTimestampBounds() (lowest, highest uint64) {
 func (s *Session) startAdvancingIdleClocks(ctx context.Context) {
 	timestamp, _ := s.getTimestampBounds()
 	for _, p := range s.pins {
-		if p.view.Clock < timestamp && s.reader.Partitions.Peers == nil {
-			s.reader.startPrefetch(ctx, func(ctx context.Context) error {
-				_, err := s.reader.Partitions.AdvanceContendedClock(ctx, p.view, p.view.Keys.Start, timestamp)
-				return err
-			})
-		}
+		s.reader.Partitions.Prefetcher.StartAdvancingClock(ctx, p.view, timestamp)
 	}
 }
 

@@ -126,7 +126,7 @@ func (w *rangeWalk) readAhead(ctx context.Context, count int) {
 		}
 		w.prefetched = append(w.prefetched[max(len(w.prefetched)-2*policy.MaxHeadReadAhead, 0):], start)
 		freshness := s.getFreshness()
-		s.reader.startPrefetch(ctx, func(ctx context.Context) error {
+		s.reader.Partitions.Prefetcher.StartPrefetch(ctx, func(ctx context.Context) error {
 			view, err := s.reader.Partitions.LoadHead(ctx, start, freshness)
 			if err != nil {
 				return err

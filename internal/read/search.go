@@ -273,9 +273,9 @@ func (t target) loadViews(ctx context.Context, partitions *partition.Manager, fr
 	for rest = keyrange.NewSet(rest...); len(rest) > 0; {
 		var view *partition.View
 		if len(t.statusKeys) > 0 {
-			view, err = partitions.LoadWidePartialView(ctx, rest[0].Start, freshness)
+			view, err = partitions.LoadAllIntents(ctx, rest[0].Start, freshness)
 		} else {
-			view, err = partitions.LoadPartialView(ctx, head.NewExtent(rest.GetSpan()), freshness)
+			view, err = partitions.LoadExtent(ctx, head.NewExtent(rest.GetSpan()), freshness)
 		}
 		if err != nil {
 			return err

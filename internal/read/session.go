@@ -173,12 +173,9 @@ func (s *Session) getPin(ctx context.Context, extent head.Extent) (*pin, error) 
 	return p, nil
 }
 
-// loadSharedPin is loadPin for parallel reads, which would each ask the owner of one head for a partial view.
+// loadSharedPin is loadPin for parallel reads, which would each load an extent of one head.
 func (s *Session) loadSharedPin(ctx context.Context, extent head.Extent, freshness partition.Freshness) (*pin, error) {
 	load := func() (*pin, error) { return s.loadPin(ctx, extent, freshness) }
-	if s.reader.Partitions.Peers == nil {
-		return load()
-	}
 	start, err := s.reader.Partitions.Directory.FindStart(ctx, partition.GetFirstPosition(extent))
 	if err == nil {
 		_, err = s.loads.ShareCall(ctx, start, load)
@@ -228,7 +225,7 @@ func (r Reader) loadExtent(ctx context.Context, extent head.Extent, freshness pa
 	if extent.Count == 0 || extent.Count > policy.MaxPartialViewCount {
 		return r.Partitions.LoadHeadAt(ctx, partition.GetFirstPosition(extent), freshness)
 	}
-	return r.Partitions.LoadPartialView(ctx, extent, freshness)
+	return r.Partitions.LoadExtent(ctx, extent, freshness)
 }
 
 func (s *Session) addPin(ctx context.Context, extent head.Extent, view *partition.View) *pin {
@@ -263,7 +260,7 @@ func (s *Session) usePinAt(ctx context.Context, getExtent func() head.Extent, re
 			return nil
 		}
 		sequence := s.reader.Partitions.GetSequence()
-		if !errors.Is(err, errStalePin) && !partition.MayRetryPartialView(p.view, err, retryCount) {
+		if !errors.Is(err, errStalePin) && !partition.MayReloadExtent(p.view, err, retryCount) {
 			if retryCount >= policy.MaxPartialViewRetryCount {
 				s.needsWholeHeads.Store(true)
 			}
@@ -370,7 +367,7 @@ func (s *Session) GetEntries(ctx context.Context, keys ...string) ([]tree.Entry,
 			// Fetch the nodes beside the head, unless the fallback budget may refuse that.
 			if view := s.reader.Partitions.FindCachedHead(ctx, key); view != nil && view.Sequence < s.getFreshness().Sequence &&
 				time.Since(view.RequestedAt).Seconds()*view.Load.GetRate() < policy.MaxMissedWriteCount {
-				s.reader.PrefetchVersion(ctx, view, key)
+				s.reader.Partitions.Prefetcher.PrefetchVersion(ctx, view, key)
 			}
 		}
 		err := s.usePin(ctx, head.Extent{Keys: keyrange.ForKey(key), Count: 1, BatchKeys: batches[key]}, func(p *pin) (err error) {
@@ -390,12 +387,12 @@ func (s *Session) GetEntries(ctx context.Context, keys ...string) ([]tree.Entry,
 
 // groupKeys returns, for each of keys, up to policy.MaxPartialViewCount of them that one owner can answer together.
 func (r Reader) groupKeys(ctx context.Context, keys []string) map[string]head.KeyList {
-	if r.Partitions.Peers == nil || len(keys) < 2 {
+	if len(keys) < 2 {
 		return nil
 	}
-	groups, _ := r.Partitions.GroupKeysByHead(ctx, keys) // The read of a key reports the error.
+	groups, _ := r.Partitions.Planner.GroupReadKeys(ctx, keys) // The read of a key reports the error.
 	batches := map[string]head.KeyList{}
-	for _, owned := range groups {
+	for _, owned := range slices.DeleteFunc(groups, func(group []string) bool { return len(group) == 1 }) {
 		for batch := range slices.Chunk(owned, policy.MaxPartialViewCount) {
 			encoded := head.EncodeKeys(batch)
 			for _, key := range batch {
@@ -422,7 +419,7 @@ func (s *Session) getFreshness() partition.Freshness {
 func (s *Session) readKey(ctx context.Context, p *pin, key string) (tree.Entry, error) {
 	keys := keyrange.ForKey(key)
 	if len(selectIntents(p.view, keys)) > 0 {
-		s.reader.PrefetchVersion(ctx, p.view, key)
+		s.reader.Partitions.Prefetcher.PrefetchVersion(ctx, p.view, key)
 	}
 	committed, err := s.listIntentEntries(ctx, p, keys)
 	if err != nil {

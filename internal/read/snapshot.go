@@ -141,9 +141,9 @@ func (r Reader) GetVersions(ctx context.Context, references []VersionReference) 
 	err := background.RunParallel(ctx, len(references), func(ctx context.Context, index int) error {
 		reference := references[index]
 		extent := head.Extent{Keys: keyrange.ForKey(reference.Key), Count: 1}
-		view, err := r.Partitions.LoadPartialView(ctx, extent, partition.Freshness{})
+		view, err := r.Partitions.LoadExtent(ctx, extent, partition.Freshness{})
 		if err == nil && !hasVersion(view, reference) {
-			view, err = r.Partitions.LoadPartialView(ctx, extent, freshness)
+			view, err = r.Partitions.LoadExtent(ctx, extent, freshness)
 		}
 		if err != nil {
 			return err

@@ -26,27 +26,24 @@ func (s *Session) findStatusSource(p *pin, attempt head.Attempt) *partition.View
 	return p.view
 }
 
-// loadStatusObjects gets all statuses of each head that several of intents name. Each lookup would be a call to its owner.
+// loadStatusObjects gets all statuses of each head for which that is cheaper than a lookup for each of intents.
 func (s *Session) loadStatusObjects(ctx context.Context, p *pin, intents []*head.Intent) error {
 	r := s.reader
-	if r.Partitions.Peers == nil || s.snapshot != nil || len(intents) < policy.MinSharedLookupCount {
+	if s.snapshot != nil || len(intents) < policy.MinSharedLookupCount {
 		return nil
 	}
 	var keys []string
-	counts := map[string]int{}
 	for _, in := range intents {
-		if _, isFinal := r.Resolver.FindFinalStatus(in.Attempt); isFinal || s.findStatusSource(p, in.Attempt).OwnsStatusOf(in.Attempt) {
-			continue
-		}
-		start := r.Partitions.Directory.FindKnownStart(in.PrimaryKey)
-		if counts[start]++; counts[start] == policy.MinSharedLookupCount {
+		if _, isFinal := r.Resolver.FindFinalStatus(in.Attempt); !isFinal && !s.findStatusSource(p, in.Attempt).OwnsStatusOf(in.Attempt) {
 			keys = append(keys, in.PrimaryKey)
 		}
 	}
+	groups, _ := r.Partitions.Planner.GroupReadKeys(ctx, keys) // The lookup of a status reports the error.
+	groups = slices.DeleteFunc(groups, func(group []string) bool { return len(group) < policy.MinSharedLookupCount })
 	freshness := r.Partitions.RequireFresh()
-	return background.RunParallel(ctx, len(keys), func(ctx context.Context, index int) error {
+	return background.RunParallel(ctx, len(groups), func(ctx context.Context, index int) error {
 		r.Telemetry.CountEvent(telemetry.IntentLookedUp)
-		view, err := r.Partitions.LoadWidePartialView(ctx, keys[index], freshness)
+		view, err := r.Partitions.LoadAllIntents(ctx, groups[index][0], freshness)
 		if err == nil {
 			s.mutex.Lock()
 			defer s.mutex.Unlock()

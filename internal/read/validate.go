@@ -164,7 +164,7 @@ func (s *Session) checkReads(ctx context.Context, reads []head.Read, freshness p
 // checkParts checks read in each head that owns a part of it, and passes the unchanged parts to visit.
 func (s *Session) checkParts(ctx context.Context, read head.Read, freshness partition.Freshness, visit func(*partition.View, keyrange.Range)) error {
 	for isDone := false; !isDone; {
-		view, err := s.reader.Partitions.LoadPartialView(ctx, head.NewExtent(read.Keys), freshness)
+		view, err := s.reader.Partitions.LoadExtent(ctx, head.NewExtent(read.Keys), freshness)
 		if err != nil {
 			return err
 		}

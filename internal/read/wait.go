@@ -9,12 +9,10 @@ import (
 
 	"github.com/nuvola-fleet/ledger/internal/base/background"
 	"github.com/nuvola-fleet/ledger/internal/conflict"
-	"github.com/nuvola-fleet/ledger/internal/delivery/peer"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
 	"github.com/nuvola-fleet/ledger/internal/format/tree"
 	"github.com/nuvola-fleet/ledger/internal/partition"
-	"github.com/nuvola-fleet/ledger/internal/partition/directory"
 	"github.com/nuvola-fleet/ledger/internal/policy"
 )
 
@@ -31,9 +29,7 @@ type Wait struct {
 	hasPendingIntent bool
 	// Freshness accepts the requests that follow the reads, so the waits that one commit ends can share theirs.
 	Freshness partition.Freshness
-	// hints is set while the reads have subscriptions, which cancels end.
-	hints   chan bool
-	cancels []func()
+	watch     partition.Watch
 }
 
 // NewWait returns a wait after which the caller repeats the session's reads. It may end although they are unchanged.
@@ -49,7 +45,7 @@ func (s *Session) NewWait(ctx context.Context) Wait {
 		resolver: s.reader.Resolver, reads: reads, fences: s.Fences, isAwaited: head.IsVisibleKey, trustsHint: isActive && !hasPendingIntent, hasPendingIntent: hasPendingIntent,
 		Freshness: partition.Freshness{Sequence: s.reader.Partitions.GetSequence(), MaxAge: s.reader.Settings.PollInterval * 3 / 4, SharesCalls: true},
 	}
-	w.addSubscriptions(ctx)
+	w.startWatch(ctx)
 	return w
 }
 
@@ -86,13 +82,8 @@ func (w *Wait) HasSeveralReads() bool { return len(w.reads) > 1 }
 // ReplaceFences lets w continue after ErrFenced.
 func (w *Wait) ReplaceFences(fences []head.Fence) { w.fences = fences }
 
-// StepRunner calls step, possibly more than once, within the instance's bounds on the work of waits.
-type StepRunner interface {
-	RunWaitStep(ctx context.Context, step func(context.Context) error) error
-}
-
 // WaitForChange returns when a read of w is stale, or ctx ends, or the instance is closed.
-func (w *Wait) WaitForChange(ctx context.Context, steps StepRunner) error {
+func (w *Wait) WaitForChange(ctx context.Context, steps partition.StepRunner) error {
 	isNotified := w.waitForNotification(ctx)
 	if isNotified && w.trustsHint {
 		return nil
@@ -104,7 +95,7 @@ func (w *Wait) WaitForChange(ctx context.Context, steps StepRunner) error {
 //
 // Without an owner it polls. All waiters then wake at multiples of the interval
 // and accept each other's GETs, so a process polls each head once per interval.
-func (w *Wait) validateUntilChanged(ctx context.Context, steps StepRunner, isNotified bool) error {
+func (w *Wait) validateUntilChanged(ctx context.Context, steps partition.StepRunner, isNotified bool) error {
 	r := w.resolver
 	interval, subscribedAt := r.Settings.PollInterval, time.Now()
 	// A pending intent and a frozen head count as a notification in each round, so the pauses between those grow.
@@ -130,22 +121,13 @@ func (w *Wait) validateUntilChanged(ctx context.Context, steps StepRunner, isNot
 	return nil
 }
 
-// validateReads runs renewReads. In store-only mode that is not bounded, because only simultaneous polls share their GETs.
-func (w *Wait) validateReads(ctx context.Context, steps StepRunner, isNotified bool) error {
-	partitions, freshness := w.resolver.Partitions, w.Freshness
-	renew := func(ctx context.Context) error { return w.renewReads(ctx, freshness) }
-	if partitions.Peers == nil {
-		return w.resolver.Tasks.RunUntilClosed(ctx, renew)
+// validateReads runs renewReads.
+func (w *Wait) validateReads(ctx context.Context, steps partition.StepRunner, isNotified bool) error {
+	polled := w.reads
+	if isNotified {
+		polled = nil
 	}
-	if !isNotified && len(w.reads) > 0 {
-		if view, err := partitions.PollHead(ctx, w.reads[0].Keys.Start); view != nil {
-			// The step accepts view even after it has queued behind thousands.
-			freshness.Sequence, freshness.MaxAge = max(freshness.Sequence, view.Sequence), max(freshness.MaxAge, policy.SubscriptionRenewal)
-		} else if err == nil {
-			return nil
-		}
-	}
-	return steps.RunWaitStep(ctx, renew) // It meets any lasting error of PollHead too.
+	return w.resolver.Partitions.Watcher.RunValidation(ctx, steps, polled, w.Freshness, w.renewReads)
 }
 
 // renewReads returns errChanged if a read of w is stale. Otherwise it moves the reads to the checked revisions, and
@@ -172,43 +154,23 @@ func (w *Wait) renewReads(ctx context.Context, freshness partition.Freshness) er
 	return err
 }
 
-// addSubscriptions subscribes to the reads of w, unless it has to poll.
-func (w *Wait) addSubscriptions(ctx context.Context) {
-	partitions := w.resolver.Partitions
-	if partitions.Peers == nil || w.hasPendingIntent {
-		return
-	}
-	w.hints = make(chan bool, 1)
-	for _, read := range w.reads {
-		start, err := partitions.Directory.FindStart(ctx, directory.Position{Key: read.Keys.Start})
-		if err != nil {
-			w.cancelSubscriptions()
-			return
-		}
-		w.cancels = append(w.cancels, partitions.Peers.AddSubscription(start, &peer.Subscription{Read: read, Fences: w.fences, Hints: w.hints}))
-	}
-}
-
-func (w *Wait) cancelSubscriptions() {
-	for _, cancel := range w.cancels {
-		cancel()
-	}
-	w.hints, w.cancels = nil, nil
+func (w *Wait) startWatch(ctx context.Context) {
+	w.watch = w.resolver.Partitions.Watcher.WatchReads(ctx, w.reads, w.fences, w.hasPendingIntent)
 }
 
 // waitForNotification returns true for a possible change in the reads of w, and false if no member answers for one of them.
 func (w *Wait) waitForNotification(ctx context.Context) (isNotified bool) {
-	if w.hints == nil {
-		w.addSubscriptions(ctx)
+	if w.watch.Hints == nil {
+		w.startWatch(ctx)
 	}
-	if w.hints == nil {
-		return w.hasPendingIntent && w.resolver.Partitions.Peers != nil
+	if w.watch.Hints == nil {
+		return false
 	}
 	select {
-	case isNotified = <-w.hints:
+	case isNotified = <-w.watch.Hints:
 	case <-ctx.Done():
 	case <-w.resolver.Tasks.GetContext().Done():
 	}
-	w.cancelSubscriptions()
+	w.watch.Cancel()
 	return isNotified
 }

@@ -54,7 +54,7 @@ func (a *attempt) prewriteAndOrderAppends(ctx context.Context, parts []*part) er
 // followCommittedAppends raises minTimestamp above the appends to the prefix of
 // write that had committed when the call began.
 func (a *attempt) followCommittedAppends(ctx context.Context, write *head.Write) error {
-	view, err := a.partitions.LoadPartialView(ctx, head.Extent{Keys: keyrange.ForPrefix(write.GetRoutingKey())}, a.call.freshness)
+	view, err := a.partitions.LoadExtent(ctx, head.Extent{Keys: keyrange.ForPrefix(write.GetRoutingKey())}, a.call.freshness)
 	if err != nil {
 		return err
 	}

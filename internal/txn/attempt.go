@@ -82,7 +82,7 @@ func (c *call) newAttempt() *attempt {
 	a.conditionFreshness = c.freshness
 	a.maxWallTime = c.partitions.GetMaxWallMicros()
 	a.minTimestamp.RaiseValue(c.maxAcknowledged.GetValue() + 1)
-	if c.Settings.FillRandom(a.owner.ID[:]); c.queue.key != "" && c.partitions.Peers == nil {
+	if c.Settings.FillRandom(a.owner.ID[:]); c.queue.key != "" && c.queue.race.hasTicket {
 		c.setTicket(&a.owner.ID)
 	} else {
 		clearTicketMarker(&a.owner.ID)

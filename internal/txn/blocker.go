@@ -79,8 +79,7 @@ func (a *attempt) waitOrAbort(ctx context.Context, p *part, blockers []conflict.
 	if a.call.needsLocks(blockers) {
 		return &retryError{cause: telemetry.CommitWaiting}
 	}
-	// A plan sees no intent in a partial view. With dedicated status, a new plan turns no other write into an intent.
-	if a.recordContendedKeys(blockers, p) && (wasBlocked || p.view.IsPartial() || a.Settings.DedicatedStatus) {
+	if a.recordContendedKeys(blockers, p) && a.partitions.Planner.IsWorthReplanning(p.view, wasBlocked) {
 		return &retryError{cause: telemetry.CommitWaiting, shouldReplan: true}
 	}
 	if err := a.resolver.LoadStatuses(ctx, blockers); err != nil {
@@ -124,7 +123,7 @@ func (p *part) sharesPutWithBlockers(blockers []conflict.Blocker) bool {
 
 // checkForBlockers ends an attempt before its first request if the heads of its plan show that it would have to wait.
 func (a *attempt) checkForBlockers(ctx context.Context) error {
-	if a.call.isLocking || a.turn.isFromOwner() {
+	if a.call.isLocking || a.turn.IsFromOwner {
 		return nil
 	}
 	if a.skipContendedRound(ctx) {

@@ -98,7 +98,7 @@ func (a *attempt) sendCommit(ctx context.Context, commit *head.Request) error {
 		return err
 	}
 	a.statusView, a.status = result.View, result.Status
-	a.state = getStateAfterCommit(result.Outcome, submission.MayApply(), result.View.ProvesUnapplied(commit))
+	a.state = getStateAfterCommit(result.Outcome, submission.MayApply(), submission.MayReplaceRequest(result))
 	return a.settleOutcome(ctx, a.explainOutcome(result.Outcome))
 }
 

@@ -2,8 +2,6 @@ package txn
 
 import (
 	"context"
-
-	"github.com/nuvola-fleet/ledger/internal/format/head"
 )
 
 // waitToAcknowledge must return nil before a commit at timestamp is reported to a caller. Every commit that begins afterwards
@@ -22,7 +20,7 @@ func (a *attempt) acknowledgeCommit(ctx context.Context, commit Commit) (Commit,
 		if err := a.waitToAcknowledge(ctx, commit.Timestamp, a.partitions.GetMaxWallMicros()); err != nil {
 			return Commit{}, classifyError(err)
 		}
-	} else if a.status.State == head.StateCommitted {
+	} else if a.state == stateCommitted {
 		// A combiner can order the Commit after others that were sent later.
 		maxWallTime := max(a.maxWallTime, a.statusView.MaxWallTime)
 		if err := a.waitToAcknowledge(ctx, commit.Timestamp, maxWallTime); err != nil {

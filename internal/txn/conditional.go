@@ -30,7 +30,7 @@ func (a *attempt) divideItems(ctx context.Context, all items) (target delivery.I
 		return nil, nil, nil
 	}
 	for index := 0; index < len(all.writes) && target == nil; index++ {
-		target = a.partitions.FindIndirectHead(ctx, all.writes[index].GetRoutingKey())
+		target = a.partitions.Planner.FindIndirectHead(ctx, all.writes[index].GetRoutingKey())
 	}
 	if target == nil {
 		return nil, nil, nil
@@ -58,7 +58,7 @@ func (a *attempt) divideItems(ctx context.Context, all items) (target delivery.I
 // mayPreferOther reports whether, by the cached heads, selectPrimary may prefer other to the indirect primary.
 func (a *attempt) mayPreferOther(ctx context.Context, primary, other part) bool {
 	primary.view, other.view = a.partitions.FindCachedHead(ctx, primary.span.Start), a.partitions.FindCachedHead(ctx, other.span.Start)
-	return other.view != nil && (a.partitions.IsIndirect(other.view) || a.hasBusyWrite(&other) || primary.view != nil && countPrecedents(&other, []*part{&primary, &other}) >= policy.MinPrecedentCount)
+	return other.view != nil && (a.partitions.Planner.IsIndirect(other.view) || a.hasBusyWrite(&other) || primary.view != nil && countPrecedents(&other, []*part{&primary, &other}) >= policy.MinPrecedentCount)
 }
 
 // planConditionalCommit sends a conditional Commit if all allows one, and then returns the parts. If the

@@ -35,9 +35,9 @@ func (a *attempt) estimatePostingTime() time.Duration {
 	var prewriteDelay time.Duration
 	hasStarted := len(a.prewritten) > 0
 	for index := 0; !hasStarted && index < len(a.plan.prewrites); index++ {
-		prewriteDelay = max(prewriteDelay, a.partitions.EstimatePostingDelay(a.plan.prewrites[index].view))
+		prewriteDelay = max(prewriteDelay, a.partitions.Planner.EstimatePostingDelay(a.plan.prewrites[index].view))
 	}
-	return policy.EstimatePostingTime(prewriteDelay+a.partitions.EstimatePostingDelay(a.statusView), hasStarted)
+	return policy.EstimatePostingTime(prewriteDelay+a.partitions.Planner.EstimatePostingDelay(a.statusView), hasStarted)
 }
 
 // getContendedCommitTime returns how long before the deadline of ctx the call stops to wait for a turn.

@@ -102,7 +102,7 @@ func (r *Runner) RunIdempotently(ctx context.Context, key IdempotencyKey, runCal
 		IdempotencyKey: key, latestStart: key.StartedAt, priority: r.store.GetConvergentMicros(),
 		freshness: r.partitions.RequireFresh(),
 	}
-	if r.Settings.DedicatedStatus || !r.partitions.HasRevisionAges(key.RecordKey) { // With dedicated status a refusal starts as an intent.
+	if r.Settings.DedicatedStatus || !r.partitions.Planner.HasRevisionAges(key.RecordKey) { // With dedicated status a refusal starts as an intent.
 		loadContext, cancel := context.WithCancel(ctx)
 		defer cancel()
 		r.newCall(state).startLoadingFirstView(loadContext)
@@ -169,7 +169,7 @@ func (c *call) startLoadingFirstView(ctx context.Context) {
 	state.hasFirstView = make(chan struct{})
 	c.Tasks.StartRequest(func() {
 		defer close(state.hasFirstView)
-		state.firstView, state.firstViewErr = c.partitions.LoadKeyForWrite(ctx, state.RecordKey, c.getPlanFreshness())
+		state.firstView, state.firstViewErr = c.partitions.Planner.LoadKeyForWrite(ctx, state.RecordKey, c.getPlanFreshness())
 		state.firstReadDuration = state.getAge()
 	})
 }
@@ -253,7 +253,7 @@ func (c *call) checkRefusalAtOwner(ctx context.Context) error {
 	if state.refusal.Revision == 0 {
 		return errSlowFirstRead
 	}
-	storedAge, err := c.partitions.LoadRevisionAge(ctx, state.RecordKey, state.refusal.Revision)
+	storedAge, err := c.partitions.Planner.LoadRevisionAge(ctx, state.RecordKey, state.refusal.Revision)
 	switch {
 	case err != nil:
 		return cmp.Or(ctx.Err(), errSlowFirstRead)

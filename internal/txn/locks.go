@@ -76,7 +76,7 @@ func (a *attempt) waitForPredecessors(ctx context.Context) error {
 
 // previewPart returns p with a view that has the intents on its keys.
 func (c *call) previewPart(ctx context.Context, p part) (_ *part, err error) {
-	p.view, err = c.partitions.PreviewRange(ctx, p.span, c.freshness)
+	p.view, err = c.partitions.Planner.PreviewRange(ctx, p.span, c.freshness)
 	return &p, err
 }
 
@@ -92,10 +92,15 @@ func (c *call) previewParts(ctx context.Context, parts []*part) ([]*part, error)
 func (c *call) planLocks(ctx context.Context) ([]*part, error) {
 	for {
 		parts, err := c.planParts(ctx, items{locks: c.previous.getLocks(c.locksBlindWrites)}, c.getPlanFreshness())
-		previews := parts
-		if slices.ContainsFunc(parts, func(p *part) bool { return p.view.IsPartial() }) { // That of a plan may lack every intent.
-			previews, err = c.previewParts(ctx, parts)
+		if err != nil {
+			return nil, err
 		}
+		previews := make([]*part, len(parts))
+		err = background.RunParallel(ctx, len(parts), func(ctx context.Context, index int) (err error) {
+			previews[index] = new(*parts[index])
+			previews[index].view, err = c.partitions.Planner.PreviewIntents(ctx, parts[index].view, parts[index].span, c.freshness)
+			return err
+		})
 		if err != nil {
 			return nil, err
 		}
@@ -143,8 +148,8 @@ func (c *call) passOrBackOff(ctx context.Context, blockers []conflict.Blocker) (
 // The call must have no intent. It returns those of keys on which closures are taking turns, unless they are too many for a turn.
 func (c *call) waitForWriters(ctx context.Context, keys []string) (keysWithTurns []string, err error) {
 	groups, mayTakeTurn := slices.Collect(slices.Chunk(keys, 1)), len(keys) <= policy.MaxTurnKeyCount
-	if !mayTakeTurn && c.partitions.Peers != nil { // That saves calls, but after a split it previews only the first piece.
-		if groups, err = c.partitions.GroupKeysByHead(ctx, keys); err != nil {
+	if !mayTakeTurn { // That saves calls, but after a split it previews only the first piece.
+		if groups, err = c.partitions.Planner.GroupReadKeys(ctx, keys); err != nil {
 			return nil, err
 		}
 	}
@@ -160,7 +165,7 @@ func (c *call) waitForWriters(ctx context.Context, keys []string) (keysWithTurns
 		return nil, err
 	}
 	for index, key := range keys {
-		if c.partitions.HasTurns(parts[index].view, key) {
+		if c.partitions.Turns.HasTurns(parts[index].view, key) {
 			keysWithTurns = append(keysWithTurns, key)
 		}
 	}

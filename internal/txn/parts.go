@@ -57,13 +57,23 @@ func (p *part) addSpan(keys keyrange.Range) {
 // planParts loads the heads of all items, in parallel, and groups the items by head.
 func (c *call) planParts(ctx context.Context, all items, freshness partition.Freshness) ([]*part, error) {
 	ranges, log := all.getRanges(), telemetry.GetStepLog(ctx)
-	for _, keys := range ranges {
-		log.RecordKey(keys.Start)
-	}
 	segments := make([][]partition.Segment, len(ranges))
-	err := background.RunParallel(ctx, len(ranges), func(ctx context.Context, index int) (err error) {
+	var known *partition.View
+	var missingIndexes []int
+	for index, keys := range ranges {
+		if log.RecordKey(keys.Start); known == nil || !known.Keys.ContainsKey(keys.Start) {
+			known = c.findHeadForWrite(keys.Start, freshness)
+		}
+		if known != nil && keys.IsSingleKey() {
+			segments[index] = []partition.Segment{{Keys: keys, View: known}}
+		} else {
+			missingIndexes = append(missingIndexes, index)
+		}
+	}
+	err := background.RunParallel(ctx, len(missingIndexes), func(ctx context.Context, position int) (err error) {
+		index := missingIndexes[position]
 		if keys := ranges[index]; keys.IsSingleKey() {
-			view, err := c.loadHeadForWrite(ctx, keys.Start, freshness)
+			view, err := c.partitions.Planner.LoadHeadForWrite(ctx, keys.Start, freshness)
 			segments[index] = []partition.Segment{{Keys: keys, View: view}}
 			return err
 		}

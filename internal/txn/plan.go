@@ -122,7 +122,7 @@ func (a *attempt) planWithStatus(ctx context.Context, all items) (parts []*part,
 }
 
 func (a *attempt) loadPrimary(ctx context.Context, key string) error {
-	view, err := a.partitions.LoadHeadForWrite(ctx, key, a.call.getPlanFreshness())
+	view, err := a.partitions.Planner.LoadHeadForWrite(ctx, key, a.call.getPlanFreshness())
 	if err == nil {
 		a.setPrimary(key, view)
 	}
@@ -171,11 +171,11 @@ func (a *attempt) selectPrimary(ctx context.Context, parts []*part) *part {
 		func(p *part) bool { return len(p.writes) > 0 },
 		func(p *part) bool {
 			hasOtherAdd := slices.ContainsFunc(parts, func(other *part) bool { return other != p && hasAdd(other) })
-			return (!p.view.IsPartial() || hasOtherAdd) && a.hasContendedAdd(ctx, p)
+			return a.hasContendedAdd(ctx, p, hasOtherAdd)
 		},
 		a.hasBusyWrite,
 		func(p *part) bool { return countPrecedents(p, parts) >= policy.MinPrecedentCount },
-		func(p *part) bool { return a.partitions.IsIndirect(p.view) },
+		func(p *part) bool { return a.partitions.Planner.IsIndirect(p.view) },
 		hasAdd,
 	} {
 		// A preference may ask an owner, so a second evaluation could differ.
@@ -219,19 +219,16 @@ func isAddOrMerge(write head.Write) bool {
 }
 
 // hasContendedAdd reports whether p adds to a key that others have recently written. Any
-// count of Commits can do that in one PUT, whereas an intent keeps the key for two round trips.
-func (a *attempt) hasContendedAdd(ctx context.Context, p *part) bool {
+// count of Commits can do that in one PUT, whereas an intent keeps the key for two round trips. Only with mayCall does it send requests.
+func (a *attempt) hasContendedAdd(ctx context.Context, p *part, mayCall bool) bool {
 	callCount := 0
 	return slices.ContainsFunc(p.writes, func(write head.Write) bool {
 		if !isAddOrMerge(write) {
 			return false
 		}
-		entry, found := p.view.FindBufferedVersion(write.Key)
-		if callCount++; p.view.IsPartial() && callCount <= policy.MaxSmallCount {
-			entry, _ = a.partitions.PreviewVersion(ctx, write.Key)
-			found = entry.Timestamp != 0
-		}
-		return found && entry.Timestamp+uint64(policy.ContendedKeyMemory.Microseconds()) > a.maxWallTime ||
+		callCount++
+		writeTime := a.partitions.Planner.PreviewWriteTime(ctx, p.view, write.Key, mayCall && callCount <= policy.MaxSmallCount)
+		return writeTime != 0 && writeTime+uint64(policy.ContendedKeyMemory.Microseconds()) > a.maxWallTime ||
 			slices.ContainsFunc(p.view.Intents, func(in head.Intent) bool { return in.HasWriteIn(keyrange.ForKey(write.Key)) })
 	})
 }

@@ -16,17 +16,17 @@ import (
 // values of that and loads what it will need meanwhile, so that it takes one round trip.
 func (a *attempt) prewritePlan(ctx context.Context) (commit *head.Request, err error) {
 	if len(a.plan.prewrites) == 0 {
-		if commit, err = a.prepareCommit(ctx, a.plan.commit); err == nil && a.needsAbsenceSearch(commit) {
-			commit.AbsenceRevision = a.findAbsenceRevision(ctx, a.plan.commit.view, selectAbsenceChecks(a.plan.commit.writes))
+		if commit, err = a.prepareCommit(ctx, a.plan.commit); err == nil && a.partitions.Planner.ShouldSearchAhead(a.statusView, len(commit.Reads) > 0) {
+			commit.AbsenceRevision = a.findAbsenceRevision(ctx, a.plan.commit)
 		}
 		return commit, err
 	}
 	if !slices.ContainsFunc(a.plan.prewrites, func(p *part) bool { return p.isStackable }) {
-		a.partitions.AnnounceCommit(a.statusView)
+		a.partitions.Planner.AnnounceCommit(a.statusView)
 	}
 	for _, write := range a.plan.commit.writes {
-		if !write.IsUnconditional() && !a.statusView.IsPartial() && !a.partitions.IsIndirect(a.statusView) {
-			a.reader.PrefetchVersion(ctx, a.statusView, write.Key)
+		if !write.IsUnconditional() && !a.partitions.Planner.IsIndirect(a.statusView) {
+			a.partitions.Prefetcher.PrefetchVersion(ctx, a.statusView, write.Key)
 		}
 	}
 	defer a.startRenewing(a.getRenewalAge())()
@@ -37,7 +37,7 @@ func (a *attempt) prewritePlan(ctx context.Context) (commit *head.Request, err e
 		switch {
 		case index == 1:
 			if commit, err = a.prepareCommit(ctx, a.plan.commit); err == nil {
-				commit.AbsenceRevision = a.findAbsenceRevision(ctx, a.plan.commit.view, selectAbsenceChecks(a.plan.commit.writes))
+				commit.AbsenceRevision = a.findAbsenceRevision(ctx, a.plan.commit)
 			}
 		case a.conditional != nil && len(a.plan.prewrites) == 1 && len(a.owner.UnlockedReads) == 0:
 			err = a.prewritePrerequisite(ctx, a.plan.prewrites[0])
@@ -58,7 +58,8 @@ func (a *attempt) prewriteParts(ctx context.Context, parts []*part) error {
 
 func (a *attempt) prewritePart(ctx context.Context, p *part) error {
 	inserted := selectAbsenceChecks(p.writes)
-	absenceRevision := a.startAbsenceSearch(ctx, p, inserted)
+	insertedKeys := listKeys(inserted)
+	absenceRevision := a.partitions.Planner.StartAbsenceSearch(ctx, p.view, p.span, insertedKeys)
 	request, err := a.newRequest(ctx, head.KindPrewrite, p, p.view.Revision)
 	if err != nil {
 		return err
@@ -94,7 +95,7 @@ func (a *attempt) prewritePart(ctx context.Context, p *part) error {
 	if err := a.explainOutcome(result.Outcome); err != nil {
 		return err
 	}
-	return a.checkAbsence(ctx, result.View, inserted, <-absenceRevision)
+	return a.checkAbsence(ctx, result.View, inserted, a.recordAbsence(insertedKeys, <-absenceRevision))
 }
 
 func (a *attempt) sendPrewrite(ctx context.Context, p *part, submission *partition.Submission) (partition.Result, error) {
@@ -146,7 +147,7 @@ func (a *attempt) checkAbsence(ctx context.Context, view *partition.View, checks
 	return background.RunParallel(ctx, len(checks), func(ctx context.Context, index int) (err error) {
 		key, owner := checks[index].Key, view
 		if !owner.Keys.ContainsKey(key) {
-			if owner, err = a.partitions.LoadPartialView(ctx, head.NewExtent(keyrange.ForKey(key)), a.partitions.RequireFresh()); err != nil {
+			if owner, err = a.partitions.LoadExtent(ctx, head.NewExtent(keyrange.ForKey(key)), a.partitions.RequireFresh()); err != nil {
 				return err
 			}
 		}

@@ -34,9 +34,7 @@ type repair struct {
 
 // canRepair reports whether the attempt keeps its intents after a stale read.
 func (a *attempt) canRepair(t *Transaction, all items, parts []*part) bool {
-	// Owners merge partitions, so their count says little about the size of a transaction.
-	isLarge := len(parts) >= a.Settings.RepairPartitionCount || len(parts) > 1 && parts[0].view.IsPartial() && len(all.reads) > policy.MaxSmallCount
-	return isLarge && len(all.reads) > 0 &&
+	return len(all.reads) > 0 && len(parts) > 0 && a.partitions.Planner.IsWorthRepairing(parts[0].view, len(parts), len(all.reads)) &&
 		a.conditional == nil && len(a.owner.UnlockedReads) == 0 && !t.isSpeculative && t.runDuration < policy.MaxRepairRunDuration
 }
 
@@ -113,7 +111,7 @@ func (a *attempt) retainIntents(ctx context.Context, err error) bool {
 	a.state = stateUncommitted
 	c := a.call
 	retry, isRetry := errors.AsType[*retryError](err)
-	if !isRetry || a.partitions.Peers != nil || len(a.prewritten) == 0 || c.hasVaryingPrewrites ||
+	if !isRetry || len(a.prewritten) == 0 || c.hasVaryingPrewrites ||
 		a.repair != nil || len(a.owner.UnlockedReads)+len(a.uploads) > 0 {
 		return false
 	}

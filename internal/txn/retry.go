@@ -87,8 +87,8 @@ func (c *call) planTurn(ctx context.Context, a *attempt, retry *retryError) bool
 		return false
 	}
 	// A prediction fails through no fault of its reader, and the oldest call reads none after that.
-	isFairLoss := a.turn.isFromOwner() && a.turn.hasPrediction()
-	if c.partitions.Peers == nil || a.turn.isGranted() && !a.turn.isFromOwner() {
+	isFairLoss := a.turn.IsFromOwner && a.turn.hasPrediction()
+	if c.partitions.Turns.ExpectsRace(a.turn.Grant) {
 		// A Commit that falls below the watermark has only lost again. Its lock would make more of them do so.
 		isLate := retry.cause == telemetry.RetryAborted && q.lossCount > 0
 		if !isLate && !c.hasLostRace(ctx, cmp.Or(retry.staleKey, key)) {
@@ -107,13 +107,13 @@ func (c *call) planTurn(ctx context.Context, a *attempt, retry *retryError) bool
 }
 
 // hasLostRace reports whether the call has lost key to a closure like itself, on equal terms. Handing a lock from one process to the next takes
-// three round trips, and winning a race takes less than one. An instance that reaches the head through an inbox never wins against the owner's turns.
+// three round trips, and winning a race takes less than one.
 func (c *call) hasLostRace(ctx context.Context, key string) bool {
-	winner, view := c.partitions.PreviewVersion(ctx, key)
+	winner, view := c.partitions.Planner.PreviewVersion(ctx, key)
 	if view == nil { // The version has been flushed.
 		return c.queue.lossCount > 0
 	}
-	return len(c.queue.lastRun.writes[key]) > 0 && winner.Flags&head.FlagReadModifyWrite != 0 && (view.IsPartial() || view.Load.InboxCount == 0)
+	return len(c.queue.lastRun.writes[key]) > 0 && winner.Flags&head.FlagReadModifyWrite != 0 && c.partitions.Turns.CanWinRace(view)
 }
 
 // classifyError marks the end of the context, before any commit, as retryable.

@@ -195,13 +195,13 @@ func (a *attempt) newTransaction(ctx context.Context) (*Transaction, error) {
 	freshness.NeedsOwner = c.isLocking // The queue would wait while a replica fetches the nodes that the owner has just written.
 	t := &Transaction{
 		session: c.reader.NewSession(freshness, a.owner.ID), call: c, attemptID: a.owner.ID, writes: map[string][]head.Write{},
-		turn: a.turn, knownReads: known, isSpeculative: a.turn.isGranted(), maySpeculate: c.partitions.Peers != nil && c.queue.lastRun == nil,
+		turn: a.turn, knownReads: known, isSpeculative: a.turn.isGranted(), maySpeculate: c.queue.lastRun == nil,
 		hasIntents: c.isLocking || a.repair != nil,
 	}
 	if a.turn.isGranted() {
 		t.keysWithTurns, t.knownRanges = c.queue.lastRun.keysWithTurns, c.collectKnownRanges()
 	}
-	if a.turn.isFromOwner() {
+	if a.turn.IsFromOwner {
 		t.startSpeculation()
 	}
 	c.queue.lastRun = t

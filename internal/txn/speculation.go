@@ -10,7 +10,6 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
 	"github.com/nuvola-fleet/ledger/internal/format/tree"
-	"github.com/nuvola-fleet/ledger/internal/partition"
 	"github.com/nuvola-fleet/ledger/internal/policy"
 	"github.com/nuvola-fleet/ledger/internal/read"
 )
@@ -78,9 +77,11 @@ func (c *call) collectKnownReads(ctx context.Context) (knownReads, error) {
 
 // startSpeculation lets the session, which has read nothing, use the last revisions that the heads' owners know.
 func (t *Transaction) startSpeculation() {
-	c, fences := t.call, t.session.Fences
-	t.session = c.reader.NewSession(partition.Freshness{MaxAge: c.store.GetDelay(policy.ContentionMemory), NeedsOwner: true}, t.attemptID)
-	t.session.Fences, t.isSpeculative = fences, true
+	if freshness, found := t.call.partitions.Turns.GetSpeculativeFreshness(); found {
+		fences := t.session.Fences
+		t.session = t.call.reader.NewSession(freshness, t.attemptID)
+		t.session.Fences, t.isSpeculative = fences, true
+	}
 }
 
 // findKnownRead returns the entry of key if it takes no request, and records the read.

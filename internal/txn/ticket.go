@@ -25,6 +25,8 @@ type raceState struct {
 	// key is the recently rewritten key that the call rewrites too, or "". hasPrewrites means that it also writes other heads.
 	key          string
 	hasPrewrites bool
+	// hasTicket means that the call has lost a race, or has waited for older calls.
+	hasTicket bool
 	// startedAt is the start of its first round. roundStartedAt is that of the current one, or zero.
 	startedAt, roundStartedAt time.Time
 }
@@ -67,7 +69,7 @@ func getWinnerQueueTime(version *tree.Entry, wallMicros uint64) time.Duration {
 // A run that follows another of this instance shares the PUT of that, and so need not wait.
 func (c *call) deferToOlderCalls(ctx context.Context, t *Transaction) bool {
 	q := &c.queue
-	if c.partitions.Peers != nil || q.lossCount > 0 || t.hasIntents || t.turn.hasPrediction() || t.readCount > policy.MaxTurnKeyCount {
+	if !c.partitions.Turns.ExpectsRace(t.turn.Grant) || q.lossCount > 0 || t.hasIntents || t.turn.hasPrediction() || t.readCount > policy.MaxTurnKeyCount {
 		return false
 	}
 	for index := range t.readEntries {
@@ -75,13 +77,13 @@ func (c *call) deferToOlderCalls(ctx context.Context, t *Transaction) bool {
 		if len(t.writes[version.Key]) == 0 || !c.isRecentRewrite(version) {
 			continue
 		}
-		keys, _ := c.partitions.SelectKeysInHead(ctx, version.Key, t.ListWrittenKeys()) // The plan meets the same error.
+		keys, _ := c.partitions.Planner.SelectKeysInHead(ctx, version.Key, t.ListWrittenKeys()) // The plan meets the same error.
 		q.race.key, q.race.hasPrewrites = version.Key, len(keys) < len(t.writes)
 		wallMicros := c.partitions.GetMaxWallMicros()
 		idleTime := time.Duration(wallMicros-version.Timestamp) * time.Microsecond
 		wait := policy.GetTicketWait(time.Since(c.startedAt), getWinnerQueueTime(version, wallMicros), idleTime, getRemainingTime(ctx)-2*c.getContendedCommitTime(ctx), c.store.GetSlowRoundTrip())
 		if wait > 0 {
-			q.key, q.backoffEnd = version.Key, time.Now().Add(wait)
+			q.key, q.backoffEnd, q.race.hasTicket = version.Key, time.Now().Add(wait), true
 			return true
 		}
 	}
@@ -120,7 +122,7 @@ func (a *attempt) skipContendedRound(ctx context.Context) bool {
 func (a *attempt) recordLostRace(ctx context.Context) {
 	race, roundTrip := &a.call.queue.race, a.store.GetSlowRoundTrip()
 	race.roundStartedAt = cmp.Or(race.roundStartedAt, a.lease.startedAt, time.Now())
-	race.startedAt = cmp.Or(race.startedAt, race.roundStartedAt)
+	race.startedAt, race.hasTicket = cmp.Or(race.startedAt, race.roundStartedAt), true
 	isSkipped := len(a.plan.prewrites) > 0 && len(a.prewritten) == 0
 	if isSkipped || len(a.prewritten) > 0 && !a.call.hasVaryingPrewrites || time.Since(race.roundStartedAt) >= policy.GetRaceRoundDuration(roundTrip) {
 		backoff := a.Settings.AddJitter(policy.GetRoundBackoff(time.Since(race.startedAt), getRemainingTime(ctx), roundTrip))

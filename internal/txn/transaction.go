@@ -271,13 +271,14 @@ func fillEntries(keys []string, find func(string) (tree.Entry, bool), load func(
 // loadKeys first waits for the transactions that are writing keys, since a read of the old values would fail validation.
 func (t *Transaction) loadKeys(ctx context.Context, keys []string) ([]tree.Entry, error) {
 	c := t.call
-	if ctx = c.partitions.AnnounceReads(ctx, len(keys)); t.hasIntents || t.turn.isGranted() {
+	if ctx = c.partitions.Planner.AnnounceReads(ctx, len(keys)); t.hasIntents || t.turn.isGranted() {
 		return t.session.GetEntries(ctx, keys...)
 	}
 	keysWithTurns, err := c.waitForWriters(ctx, keys) // The read meets the same error.
 	if t.keysWithTurns = append(t.keysWithTurns, keysWithTurns...); len(keysWithTurns) > 0 && t.maySpeculate && t.session.IsUnused() && len(keys) <= policy.MaxTurnKeyCount {
 		t.startSpeculation()
-	} else if err == nil && !t.isSpeculative {
+	}
+	if err == nil && !t.isSpeculative {
 		t.session.RaiseFreshness(c.freshness)
 	}
 	return t.session.GetEntries(ctx, keys...)

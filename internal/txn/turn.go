@@ -63,8 +63,6 @@ type activeTurn struct {
 
 func (t *activeTurn) isGranted() bool { return t.View != nil }
 
-func (t *activeTurn) isFromOwner() bool { return t.isGranted() && t.View.IsPartial() }
-
 func (t *activeTurn) hasPrediction() bool {
 	return slices.ContainsFunc(t.Versions, func(version turn.Version) bool { return version.IsPredicted })
 }
@@ -95,7 +93,7 @@ func (c *call) selectTurnKey(ctx context.Context) string {
 
 // selectOverwrittenKey returns the lowest contended key that the last run has overwritten, if another is in a different head and so has to be an intent.
 func (c *call) selectOverwrittenKey(ctx context.Context) string {
-	if c.partitions.Peers == nil || len(c.queue.lastRun.writes)+c.queue.lastRun.readCount > policy.MaxTurnKeyCount {
+	if len(c.queue.lastRun.writes)+c.queue.lastRun.readCount > policy.MaxTurnKeyCount {
 		return ""
 	}
 	var keys []string
@@ -104,12 +102,7 @@ func (c *call) selectOverwrittenKey(ctx context.Context) string {
 			keys = append(keys, key)
 		}
 	}
-	if slices.Sort(keys); len(keys) > 1 {
-		if selected, err := c.partitions.SelectKeysInHead(ctx, keys[0], keys); err == nil && len(selected) < len(keys) {
-			return keys[0]
-		}
-	}
-	return ""
+	return c.partitions.Turns.SelectKeyForOverwrites(ctx, keys)
 }
 
 // newTurnRequest returns the request for the keys that the last run has read in the head of c.queue.key.
@@ -121,7 +114,7 @@ func (a *attempt) newTurnRequest(ctx context.Context) (turn.Request, error) {
 	if !slices.Contains(keys, q.key) {
 		keys = append(keys, q.key)
 	}
-	keys, err := a.partitions.SelectKeysInHead(ctx, q.key, keys)
+	keys, err := a.partitions.Planner.SelectKeysInHead(ctx, q.key, keys)
 	for _, key := range keys {
 		if len(q.lastRun.writes[key]) > 0 {
 			request.RewrittenKeys = append(request.RewrittenKeys, key)
@@ -137,7 +130,7 @@ func (a *attempt) newTurnRequest(ctx context.Context) (turn.Request, error) {
 	}
 	for _, key := range q.lastRun.ListWrittenKeys() {
 		if c.isKeyContended(key) && err == nil {
-			keys, err = a.partitions.SelectKeysInHead(ctx, q.key, []string{key})
+			keys, err = a.partitions.Planner.SelectKeysInHead(ctx, q.key, []string{key})
 			request.ReadsStored = request.ReadsStored || len(keys) == 0
 		}
 	}
@@ -172,7 +165,7 @@ func (a *attempt) acquireTurn(ctx context.Context) (knownReads, error) {
 			a.Telemetry.CountEvent(telemetry.CommitOverloaded)
 			return nil, fmt.Errorf("%w: the wait for a contended key leaves too little time for the commit", failure.ErrDeadlineNear)
 		}
-		a.turn.Grant, err = a.partitions.AcquireTurn(ctx, request)
+		a.turn.Grant, err = a.partitions.Turns.AcquireTurn(ctx, request)
 	}
 	if err != nil {
 		return nil, err
@@ -190,7 +183,7 @@ func (a *attempt) announceWrites(ctx context.Context, all items) error {
 		return nil
 	}
 	hasOtherHead := slices.ContainsFunc(all.getRanges(), func(keys keyrange.Range) bool { return !t.View.Keys.ContainsRange(keys) })
-	if !hasOtherHead && (!a.partitions.MayLackNodes(t.View) || len(selectAbsenceChecks(all.writes)) == 0 || !t.isFromOwner()) {
+	if !hasOtherHead && (!a.partitions.Planner.ShouldSearchAhead(t.View, true) || len(selectAbsenceChecks(all.writes)) == 0 || !t.IsFromOwner) {
 		return nil
 	}
 	commit := &head.Request{Kind: head.KindCommit, Owner: a.owner, Timestamp: a.Settings.GetWallMicros(), MinTimestamp: a.minTimestamp.GetValue()}
@@ -208,7 +201,7 @@ func (a *attempt) announceWrites(ctx context.Context, all items) error {
 		delay /= 2 // It only searches for its inserted keys.
 	}
 	delay = max(delay, a.call.queue.prewriteDuration)
-	if !a.partitions.AnnounceWrites(ctx, t.View, turn.Announcement{Commit: commit, Delay: delay}) {
+	if !a.partitions.Turns.AnnounceWrites(ctx, t.View, turn.Announcement{Commit: commit, Delay: delay}) {
 		return &retryError{cause: telemetry.RetryStaleRead, staleKey: t.request.GetFirstKey()}
 	}
 	return nil
@@ -217,7 +210,7 @@ func (a *attempt) announceWrites(ctx context.Context, all items) error {
 // passTurn records that the Commit has been sent. That ends the turn when it arrives.
 func (a *attempt) passTurn() {
 	t := &a.turn
-	if t.needsRelease = t.needsRelease && (t.request.OutlastsCommit || !t.isFromOwner()); t.request.OutlastsCommit {
+	if t.needsRelease = t.needsRelease && (t.request.OutlastsCommit || !t.IsFromOwner); t.request.OutlastsCommit {
 		return
 	}
 	if t.endedAt.IsZero() {
@@ -235,14 +228,14 @@ func (a *attempt) releaseTurn() {
 	t.endedAt = cmp.Or(t.endedAt, time.Now())
 	if a.call.queue.turnDuration = t.endedAt.Sub(t.startedAt); t.needsRelease {
 		t.needsRelease = false
-		a.partitions.ReleaseTurn(t.View, &t.request)
+		a.partitions.Turns.ReleaseTurn(t.View, &t.request)
 	}
 }
 
-// loadHeadForWrite uses the view that came with the turn, if it can: all waiters pay for each call during a turn.
-func (c *call) loadHeadForWrite(ctx context.Context, key string, freshness partition.Freshness) (*partition.View, error) {
+// findHeadForWrite returns the head of key if that needs no request, or nil. It prefers the view that came with the turn: all waiters pay for each call during a turn.
+func (c *call) findHeadForWrite(key string, freshness partition.Freshness) *partition.View {
 	if t := c.queue.lastRun; t != nil && t.turn.isGranted() && t.turn.View.Keys.ContainsKey(key) && time.Since(t.turn.startedAt) < freshness.MaxAge {
-		return t.turn.View, nil
+		return t.turn.View
 	}
-	return c.partitions.LoadHeadForWrite(ctx, key, freshness)
+	return c.partitions.Planner.FindHeadForWrite(key, freshness)
 }

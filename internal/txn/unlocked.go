@@ -14,7 +14,7 @@ import (
 // that it read and precedes every later write to them.
 func (a *attempt) validateUnlockedReads(ctx context.Context, commit *head.Request) error {
 	a.Telemetry.CountEvent(telemetry.CommitUnlockedRead)
-	a.partitions.PrepareWrite(a.statusView, true)
+	a.partitions.Planner.PrepareWrite(a.statusView, true)
 	// Other commits raise the status object's clock before the flip arrives.
 	flipTime := a.Settings.GetWallMicros() + a.getReservationLead()/4
 	for freshness, isRepeated := a.partitions.RequireFresh(), false; ; isRepeated = true {

@@ -128,12 +128,12 @@ func assignSlices(caller *peer.Service, keys keyrange.Range) {
 // runCalls uses every method, and returns the count of entries that it has read.
 func runCalls(ctx context.Context, caller *partition.Manager) (entryCount int, err error) {
 	keys := keyrange.ForPrefix(keyrange.UserNamespace)
-	_, err = caller.LoadPartialView(ctx, head.Extent{Keys: keyrange.ForKey(makeKey(0)), Count: 1, HasHistory: true}, caller.RequireFresh())
+	_, err = caller.LoadExtent(ctx, head.Extent{Keys: keyrange.ForKey(makeKey(0)), Count: 1, HasHistory: true}, caller.RequireFresh())
 	if err != nil {
 		return 0, err
 	}
 	assignSlices(caller.Peers, keys)
-	view, err := caller.LoadPartialView(ctx, head.NewExtent(keyrange.ForKey(makeKey(0))), caller.RequireFresh())
+	view, err := caller.LoadExtent(ctx, head.NewExtent(keyrange.ForKey(makeKey(0))), caller.RequireFresh())
 	if err != nil {
 		return 0, err
 	}

@@ -67,8 +67,8 @@ type Host interface {
 	LoadStoredView(ctx context.Context, start string, freshness delivery.Freshness) (*delivery.View, error)
 	// ConfirmStoredView is LoadStoredView that passes an earlier view to prefetch while it waits for the store.
 	ConfirmStoredView(ctx context.Context, start string, freshness delivery.Freshness, prefetch func(cached *delivery.View)) (*delivery.View, error)
-	// LoadPartialView returns a view of the head that owns the first key of extent.
-	LoadPartialView(ctx context.Context, extent head.Extent, freshness delivery.Freshness) (*delivery.View, error)
+	// LoadExtent returns a view of the head that owns the first key of extent.
+	LoadExtent(ctx context.Context, extent head.Extent, freshness delivery.Freshness) (*delivery.View, error)
 	// NoticeReply reports a view from a peer, and the final statuses of some of its intents.
 	NoticeReply(view *delivery.View, statuses []head.Status)
 	// WaitForLayoutChange returns once the head with headHash is no longer reserved for a split or a merge, or ctx ends.

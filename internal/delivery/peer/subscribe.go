@@ -255,7 +255,7 @@ func (s *Service) relocateSubscriptions(ctx context.Context, ended []*sharedSubs
 	var err error
 	for _, shared := range ended {
 		for err == nil && (view == nil || !view.IsActive() || !view.Keys.ContainsKey(shared.keys.Start)) {
-			if view, err = s.host.LoadPartialView(ctx, head.Extent{Keys: keyrange.ForKey(shared.keys.Start)}, s.host.RequireFresh()); err == nil && !view.IsActive() {
+			if view, err = s.host.LoadExtent(ctx, head.Extent{Keys: keyrange.ForKey(shared.keys.Start)}, s.host.RequireFresh()); err == nil && !view.IsActive() {
 				err = background.SleepFor(ctx, policy.NotificationInterval)
 			}
 		}

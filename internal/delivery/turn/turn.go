@@ -56,6 +56,8 @@ func (r *Request) GetFirstKey() string {
 
 // Grant is the answer to a Request.
 type Grant struct {
+	// IsFromOwner means that the turn is among the closures of all members.
+	IsFromOwner bool
 	// View is a recent view of the head, or nil if the wait has timed out.
 	View *delivery.View
 	// Versions has what the Commit is expected to find, for the keys that have been written recently.

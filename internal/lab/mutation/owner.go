@@ -15,10 +15,10 @@ var ownerMutations = []Mutation{
 		{"internal/format/head/apply.go", `err == nil && !isChanged`, `err != nil || isChanged || true`},
 	}},
 	{"absence-revision-ignores-value", scenarios, "TestOwnerRejectsInsertOfKeyInTree", []Edit{
-		{"internal/txn/absence.go", `found && !entry.IsTombstone()`, `found && entry.IsTombstone()`},
+		{"internal/partition/absence.go", `found && !entry.IsTombstone()`, `found && entry.IsTombstone()`},
 	}},
 	{"insert-searches-at-owner", scenarios, "TestInsertWithoutReplicasSendsNoRead", []Edit{
-		{"internal/txn/absence.go", `len(commit.Reads) > 0 ||`, `true ||`},
+		{"internal/txn/prewrite.go", `a.statusView, len(commit.Reads) > 0)`, `a.statusView, true)`},
 	}},
 	{"earlier-version-ignores-revision", scenarios, "TestReadOfLaterChangeTakesSecondPass", []Edit{
 		{"internal/read/unchanged.go", `p.validFrom > revision`, `revision == 0`},

@@ -47,7 +47,7 @@ var watchMutations = []Mutation{
 		{peerPackage + "/watch_slice.go", `len(member.fired) > 0 || `, ``},
 	}},
 	{"wait-subscribes-beside-pending-intent", scenarios, "TestSubscribedWaitEndsAfterBoundedDelay", []Edit{
-		{"internal/read/wait.go", ` || w.hasPendingIntent`, ``},
+		{"internal/read/wait.go", `w.fences, w.hasPendingIntent)`, `w.fences, false)`},
 	}},
 	{"wait-restarts-after-fence", "table", "TestIndexWaitSeesChangeBesideNewCatalog", []Edit{
 		{"internal/read/wait.go", `return w.isAwaited != nil`, `return false`},

@@ -52,7 +52,7 @@ func TestPrefetchOfNamespaceSavesOneTreeLevelInEachHead(t *testing.T) {
 				c.compactDatabase()
 				reader := openReader(c)
 				if prefetches {
-					engine.UnwrapHandle(reader.DB).GetReader().PrefetchNamespace(c.t.Context(), keyrange.UserNamespace)
+					engine.UnwrapHandle(reader.DB).GetReader().Partitions.Prefetcher.PrefetchNamespace(c.t.Context(), keyrange.UserNamespace)
 				}
 				time.Sleep(4 * scenario.RoundTrip)
 				roundTripCounts[prefetches] = measureRoundTrips(func() { reader.requireValues("c100=1") })
@@ -83,7 +83,7 @@ func TestPrefetchOfOwnHeadCausesNoSecondPass(t *testing.T) {
 		}
 		var closureEnd time.Time
 		requireNoError(c.t, reader.RunReadTransaction(c.t.Context(), func(tx *ledger.ReadTx) error {
-			engine.UnwrapHandle(reader.DB).GetReader().PrefetchNamespace(c.t.Context(), keyrange.UserNamespace)
+			engine.UnwrapHandle(reader.DB).GetReader().Partitions.Prefetcher.PrefetchNamespace(c.t.Context(), keyrange.UserNamespace)
 			time.Sleep(4 * scenario.RoundTrip)
 			_, firstErr := tx.GetValue("a")
 			_, secondErr := tx.GetValue("c200")

@@ -136,7 +136,7 @@ func TestWidePartialViewHasEveryStatus(t *testing.T) {
 	runScenario(t, threePartitions, func(c *cluster) {
 		_, caller := c.openObservingCaller()
 		partitions, expected := caller.getResolver().Partitions, c.loadHead("a").Statuses[0]
-		view, err := partitions.LoadWidePartialView(c.t.Context(), makeInternalKey("a"), partitions.RequireFresh())
+		view, err := partitions.LoadAllIntents(c.t.Context(), makeInternalKey("a"), partitions.RequireFresh())
 		requireNoError(c.t, err)
 		status, err := view.GetStatus(c.t.Context(), partitions.Objects, expected.Attempt)
 		requireNoError(c.t, err)
@@ -155,7 +155,7 @@ func TestPartialViewHasReadLocksOnlyOnRequest(t *testing.T) {
 		partitions := caller.getResolver().Partitions
 		for expectedCount, hasReadLocks := range []bool{false, true} {
 			extent := head.Extent{Keys: keyrange.ForKey(makeInternalKey("a")), HasReadLocks: hasReadLocks}
-			view, err := partitions.LoadPartialView(c.t.Context(), extent, partitions.RequireFresh())
+			view, err := partitions.LoadExtent(c.t.Context(), extent, partitions.RequireFresh())
 			requireNoError(c.t, err)
 			requireEqual(c.t, "intentCount", len(view.Intents), expectedCount)
 		}

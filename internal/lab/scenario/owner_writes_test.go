@@ -137,7 +137,7 @@ func TestRequestIsNotSettledByRevisionBeforeThatOfItsCaller(t *testing.T) {
 			view := c.loadHead("a")
 			if !isOwnerReachable {
 				var err error
-				view, err = resolver.Partitions.LoadPartialView(c.t.Context(), head.Extent{Keys: keyrange.ForKey(key)}, resolver.Partitions.RequireFresh())
+				view, err = resolver.Partitions.LoadExtent(c.t.Context(), head.Extent{Keys: keyrange.ForKey(key)}, resolver.Partitions.RequireFresh())
 				requireNoError(c.t, err)
 			}
 			staleReply.ReleaseRequests()

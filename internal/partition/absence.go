@@ -1,0 +1,71 @@
+package partition
+
+import (
+	"context"
+	"errors"
+
+	"github.com/nuvola-fleet/ledger/internal/base/background"
+	"github.com/nuvola-fleet/ledger/internal/format/head"
+	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
+	"github.com/nuvola-fleet/ledger/internal/policy"
+)
+
+// An owner caches few leaves, so its own search for an inserted key would add a round trip to the request. The search in
+// this file overlaps the prewrites, and uses the caches of the replicas. What remains is a search of the nodes written since.
+
+var errAbsenceUnknown = errors.New("the key has a value, or belongs to another head")
+
+func (p Planner) canSearchAbsence(view *View, keys []string) bool {
+	return view.IsPartial() && len(keys) > 0 && len(view.LiveRoot) > 0 && !p.manager.Peers.Mesh.IsIsolated()
+}
+
+// ShouldSearchAhead reports whether a Commit to view's head that follows no Prewrite waits for FindAbsenceRevision. Without replicas that
+// is a second call to the owner, which can search when it applies the Commit. One with reads may hold a turn, and would delay the next ones.
+func (p Planner) ShouldSearchAhead(view *View, hasReads bool) bool {
+	return p.hasReplicas(view) || hasReads && p.manager.Peers != nil && view.GetTreeSize() >= uint64(p.manager.Settings.CacheSize)
+}
+
+// FindAbsenceRevision returns a recent revision of view's head in which none of keys has a value, or 0.
+func (p Planner) FindAbsenceRevision(ctx context.Context, view *View, keys []string) uint64 {
+	if !p.canSearchAbsence(view, keys) {
+		return 0
+	}
+	extent := head.NewExtent(keyrange.ForKey(keys[0]))
+	if batch := keys[1:min(len(keys), policy.MaxPartialViewCount)]; len(batch) > 0 {
+		extent.BatchKeys = head.EncodeKeys(batch)
+	}
+	recent, err := p.manager.Peers.LoadPartialView(ctx, view.Keys.Start, Freshness{}, &extent)
+	if err != nil || !recent.IsActive() {
+		return 0
+	}
+	err = background.RunParallel(ctx, len(keys), func(ctx context.Context, index int) error {
+		if !recent.Keys.ContainsKey(keys[index]) {
+			return errAbsenceUnknown
+		}
+		entry, found, err := recent.FindVersion(ctx, p.manager.Objects, keys[index])
+		if found && !entry.IsTombstone() {
+			return errAbsenceUnknown
+		}
+		return err
+	})
+	if err != nil {
+		return 0
+	}
+	return recent.Revision
+}
+
+// StartAbsenceSearch prepares, beside a Prewrite to span, the search for its inserted keys. The channel receives
+// the result of FindAbsenceRevision, or 0 if the result of the Prewrite will need no further node.
+func (p Planner) StartAbsenceSearch(ctx context.Context, view *View, span keyrange.Range, keys []string) <-chan uint64 {
+	revision := make(chan uint64, 1)
+	// For a single key in a head without replicas the owner searches, and its reply has the result.
+	if p.canSearchAbsence(view, keys) && (!span.IsSingleKey() || p.hasReplicas(view)) {
+		p.manager.Tasks.StartRequest(func() { revision <- p.FindAbsenceRevision(ctx, view, keys) })
+		return revision
+	}
+	for _, key := range keys {
+		p.manager.Prefetcher.PrefetchVersion(ctx, view, key)
+	}
+	close(revision)
+	return revision
+}
