@@ -83,7 +83,7 @@ func locateRange(ctx context.Context, db *ledger.DB, namespace Namespace, key st
 // listReplicas returns the units that serve reads of keys. peers is nil in a store-only instance.
 func (t *ownerTable) listReplicas(peers *peer.Service, start string, keys keyrange.Range) (units []uint64) {
 	if peers != nil && keys.IsSingleKey() {
-		if slice := peers.GetSliceMap(start).FindSlice(tree.SectionLive, keys, false); slice != nil {
+		if slice := peers.SliceMaps.GetSliceMap(start).FindSlice(tree.SectionLive, keys, false); slice != nil {
 			return slice.Units
 		}
 	}

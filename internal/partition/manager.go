@@ -147,7 +147,7 @@ func (h routeHost) NoticeCachedViewLocked(view *View) {
 
 func (h routeHost) NoticeCachedView(view *View) {
 	if h.Peers != nil {
-		h.Peers.NoticeRevision(view.Keys.Start)
+		h.Peers.Notifier.NoticeRevision(view.Keys.Start)
 	}
 }
 

@@ -90,12 +90,12 @@ func (p Planner) FindIndirectHead(ctx context.Context, key string) delivery.Indi
 
 // hasReplicas reports whether this instance knows of replicas of view's head.
 func (p Planner) hasReplicas(view *View) bool {
-	return p.manager.Peers != nil && len(p.manager.Peers.GetSliceMap(view.Keys.Start).Slices) > 0
+	return p.manager.Peers != nil && len(p.manager.Peers.SliceMaps.GetSliceMap(view.Keys.Start).Slices) > 0
 }
 
 // HasRevisionAges reports whether LoadRevisionAge is probably exact for key. A head with replicas is busy and has a lasting owner.
 func (p Planner) HasRevisionAges(key string) bool {
-	return p.manager.Peers != nil && len(p.manager.Peers.GetSliceMap(p.manager.Directory.FindKnownStart(key)).Slices) > 0
+	return p.manager.Peers != nil && len(p.manager.Peers.SliceMaps.GetSliceMap(p.manager.Directory.FindKnownStart(key)).Slices) > 0
 }
 
 // LoadRevisionAge returns a lower bound of the time since the head of key reached revision. It needs peer mode.

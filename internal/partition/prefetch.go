@@ -100,7 +100,7 @@ func (p Prefetcher) prefetchHead(ctx context.Context, start string) error {
 func (p Prefetcher) servePrefetch(ctx context.Context, d *codec.Decoder, e *codec.Encoder) error {
 	start := d.GetString()
 	e.PutBool(true)
-	if err := d.FinishDecoding(); err != nil || len(p.manager.Peers.GetSliceMap(start).Slices) > 0 {
+	if err := d.FinishDecoding(); err != nil || len(p.manager.Peers.SliceMaps.GetSliceMap(start).Slices) > 0 {
 		return err
 	}
 	return p.prefetchStoredHead(ctx, start)
@@ -125,18 +125,6 @@ func (m *Manager) shouldConfirmBesideNodes(ctx context.Context, cached *View, ne
 	if owner, _ := m.Peers.Mesh.FindOwner(peer.HashHead(cached.Keys.Start)); owner != m.Peers.Mesh.GetSelf() || needed.Sequence == 0 || needed.extent.Count == 0 {
 		return false
 	}
-	_, _, err := cached.FindVersion(ctx, cachedNodes{m.Objects}, needed.extent.Keys.Start)
-	return errors.Is(err, errUncachedNode)
-}
-
-var errUncachedNode = errors.New("the node is not cached")
-
-// cachedNodes is a tree.Source without I/O.
-type cachedNodes struct{ tree.Source }
-
-func (c cachedNodes) GetNode(_ context.Context, id tree.ObjectID) (*tree.Node, error) {
-	if node := c.GetCachedNode(id); node != nil {
-		return node, nil
-	}
-	return nil, errUncachedNode
+	_, _, err := cached.FindVersion(ctx, tree.CachedSource{Source: m.Objects}, needed.extent.Keys.Start)
+	return errors.Is(err, tree.ErrUncachedNode)
 }

@@ -35,7 +35,7 @@ func (m *Manager) loadOwnerPartialView(ctx context.Context, start string, needed
 		return m.Peers.LoadPartialView(ctx, start, needed.Freshness, needed.extent)
 	}
 	if needed.SpeculativeSequence != 0 {
-		if view := m.Peers.FindWaitView(start, needed.extent); view != nil {
+		if view := m.Peers.Subscriber.FindWaitView(start, needed.extent); view != nil {
 			return view, nil
 		}
 	}
@@ -51,7 +51,7 @@ func (m *Manager) loadOwnerPartialView(ctx context.Context, start string, needed
 		isOwn := false
 		view, err := m.partialViews.calls.ShareCall(ctx, id, func() (*View, error) {
 			isOwn = true
-			view, err := m.Peers.LoadWaitView(ctx, start, needed.Freshness, needed.extent)
+			view, err := m.Peers.WaitReads.LoadWaitView(ctx, start, needed.Freshness, needed.extent)
 			if errors.Is(err, peer.ErrNoOwner) {
 				return nil, nil // The other callers would each wait for the same timeout, in turn.
 			}

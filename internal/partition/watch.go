@@ -35,7 +35,7 @@ func (w Watcher) WatchRange(start string, read head.Read, maxAge time.Duration) 
 		return Watch{}
 	}
 	hints := make(chan bool, 1)
-	return Watch{hints, []func(){w.manager.Peers.AddSubscription(start, &peer.Subscription{Read: read, MaxAge: maxAge, Hints: hints})}}
+	return Watch{hints, []func(){w.manager.Peers.Subscriber.AddSubscription(start, &peer.Subscription{Read: read, MaxAge: maxAge, Hints: hints})}}
 }
 
 // WatchReads watches reads and fences. The commit of a pending intent changes no head of reads, so hasPendingIntent is a hint at once.
@@ -54,7 +54,7 @@ func (w Watcher) WatchReads(ctx context.Context, reads []head.Read, fences []hea
 			watch.Cancel()
 			break
 		}
-		watch.cancels = append(watch.cancels, m.Peers.AddSubscription(start, &peer.Subscription{Read: read, Fences: fences, Hints: watch.Hints}))
+		watch.cancels = append(watch.cancels, m.Peers.Subscriber.AddSubscription(start, &peer.Subscription{Read: read, Fences: fences, Hints: watch.Hints}))
 	}
 	return watch
 }

@@ -20,34 +20,34 @@ const (
 )
 
 // CanPlaceBarrier reports whether the head at start has an owner.
-func (s *Service) CanPlaceBarrier(start string) bool {
-	_, hasOwner := s.Mesh.FindOwner(HashHead(start))
+func (c *Client) CanPlaceBarrier(start string) bool {
+	_, hasOwner := c.Mesh.FindOwner(HashHead(start))
 	return hasOwner
 }
 
 // PlaceBarrier is Writers.PlaceBarrier at the owner. It returns the last revision that the owner then knows, without a Sequence.
-func (s *Service) PlaceBarrier(ctx context.Context, start string, b delivery.Barrier) (*delivery.View, error) {
+func (c *Client) PlaceBarrier(ctx context.Context, start string, b delivery.Barrier) (*delivery.View, error) {
 	var e codec.Encoder
 	e.PutString(start)
 	e.PutUint(b.ID)
 	codec.PutList(&e, b.Keys, (*codec.Encoder).PutRange)
 	e.PutBool(b.DelaysCommits)
 	e.PutInt(int64(b.Timeout))
-	return s.callForView(ctx, start, methodPlaceBarrier, e.Bytes)
+	return c.callForView(ctx, start, methodPlaceBarrier, e.Bytes)
 }
 
-func (s *Service) servePlacement(ctx context.Context, d *codec.Decoder, e *codec.Encoder) error {
+func (o *Owner) servePlacement(ctx context.Context, d *codec.Decoder, e *codec.Encoder) error {
 	start := d.GetString()
 	b := delivery.Barrier{ID: d.GetUint(), Keys: keyrange.NewSet(codec.GetList(d, getKeys)...), DelaysCommits: d.GetBool()}
-	b.Timeout = min(time.Duration(d.GetInt()), s.store.GetDelay(policy.MaxExclusiveDuration))
+	b.Timeout = min(time.Duration(d.GetInt()), o.store.GetDelay(policy.MaxExclusiveDuration))
 	if err := d.FinishDecoding(); err != nil {
 		return err
 	}
-	s.Telemetry.CountEvent(telemetry.OwnerBarrier)
-	if err := s.writers.PlaceBarrier(ctx, start, b); err != nil {
+	o.Telemetry.CountEvent(telemetry.OwnerBarrier)
+	if err := o.writers.PlaceBarrier(ctx, start, b); err != nil {
 		return err
 	}
-	view, err := s.host.LoadStoredView(markRead(ctx), start, delivery.Freshness{})
+	view, err := o.host.LoadStoredView(markRead(ctx), start, delivery.Freshness{})
 	if err != nil {
 		return err
 	}
@@ -58,7 +58,7 @@ func (s *Service) servePlacement(ctx context.Context, d *codec.Decoder, e *codec
 	if isViewTooLarge(view.Contents, extent) {
 		return nil
 	}
-	return s.encodeView(ctx, e, view, extent)
+	return o.encoder.encodeView(ctx, e, view, extent)
 }
 
 // newBarrierExtent selects all statuses and intents of the head at start, but of a large intent only the part in the span of keys.
@@ -71,37 +71,37 @@ func newBarrierExtent(start string, keys keyrange.Set) *head.Extent {
 }
 
 // ReleaseBarriers is Writers.ReleaseBarriers at the owner. The view is that of newBarrierExtent.
-func (s *Service) ReleaseBarriers(ctx context.Context, start string, id uint64) (*delivery.View, error) {
+func (c *Client) ReleaseBarriers(ctx context.Context, start string, id uint64) (*delivery.View, error) {
 	var e codec.Encoder
 	e.PutString(start)
 	e.PutUint(id)
-	sent, sentAt := s.host.RequireFresh(), time.Now()
-	view, err := s.callForView(overload.WithPriority(ctx, overload.PriorityRunningCommit), start, methodReleaseBarriers, e.Bytes)
+	sent, sentAt := c.host.RequireFresh(), time.Now()
+	view, err := c.callForView(overload.WithPriority(ctx, overload.PriorityRunningCommit), start, methodReleaseBarriers, e.Bytes)
 	if err == nil {
 		view.Sequence, view.RequestedAt = sent.Sequence, sentAt
 	}
 	return view, err
 }
 
-func (s *Service) serveRelease(ctx context.Context, d *codec.Decoder, e *codec.Encoder) error {
+func (o *Owner) serveRelease(ctx context.Context, d *codec.Decoder, e *codec.Encoder) error {
 	start, id := d.GetString(), d.GetUint()
 	if err := d.FinishDecoding(); err != nil {
 		return err
 	}
-	s.Mesh.RecordRead(HashHead(start), HashHead(start))
-	freshness, extent := s.host.RequireFresh(), newBarrierExtent(start, s.writers.GetBarrierKeys(start, id))
-	view, err := s.writers.ReleaseBarriers(ctx, start, id, func() (*delivery.View, error) { return s.host.LoadStoredView(markRead(ctx), start, freshness) })
+	o.Mesh.RecordRead(HashHead(start), HashHead(start))
+	freshness, extent := o.host.RequireFresh(), newBarrierExtent(start, o.writers.GetBarrierKeys(start, id))
+	view, err := o.writers.ReleaseBarriers(ctx, start, id, func() (*delivery.View, error) { return o.host.LoadStoredView(markRead(ctx), start, freshness) })
 	if err != nil || isViewTooLarge(view.Contents, extent) {
 		return err
 	}
-	return s.encodeView(ctx, e, view, extent)
+	return o.encoder.encodeView(ctx, e, view, extent)
 }
 
-func (s *Service) callForView(ctx context.Context, start string, method mesh.Method, payload []byte) (*delivery.View, error) {
+func (c *Client) callForView(ctx context.Context, start string, method mesh.Method, payload []byte) (*delivery.View, error) {
 	sentAt := time.Now()
-	d, err := decompressReply(s.CallOwner(ctx, HashHead(start), method, payload))
+	d, err := decompressReply(c.CallOwner(ctx, HashHead(start), method, payload))
 	if err != nil {
 		return nil, err
 	}
-	return s.decodeView(d, start, sentAt)
+	return c.decodeView(d, start, sentAt)
 }

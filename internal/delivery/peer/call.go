@@ -4,15 +4,20 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync/atomic"
 	"time"
 
 	"github.com/nuvola-fleet/ledger/internal/base/background"
+	"github.com/nuvola-fleet/ledger/internal/base/instance"
 	"github.com/nuvola-fleet/ledger/internal/base/telemetry"
 	"github.com/nuvola-fleet/ledger/internal/base/transport"
+	"github.com/nuvola-fleet/ledger/internal/delivery/peer/mailbox"
 	"github.com/nuvola-fleet/ledger/internal/delivery/peer/mesh"
+	"github.com/nuvola-fleet/ledger/internal/delivery/turn"
 	"github.com/nuvola-fleet/ledger/internal/format/codec"
 	"github.com/nuvola-fleet/ledger/internal/overload"
 	"github.com/nuvola-fleet/ledger/internal/policy"
+	"github.com/nuvola-fleet/ledger/internal/storeio"
 )
 
 // A head and its upper nodes are a thousand times the size of a partial view. Callers that read them from
@@ -25,15 +30,37 @@ var ErrNoOwner = errors.New("no owner has answered")
 // relayedMethodFlag is added to the method of a relayed call, which is not relayed again.
 const relayedMethodFlag mesh.Method = 128
 
+// Endpoint sends and receives the calls of one instance. All parts of a Service share it.
+type Endpoint struct {
+	instance.Services
+	Mesh *mesh.Mesh
+
+	store     *storeio.Client
+	host      Host
+	writers   Writers
+	turns     *turn.Table
+	nodes     Nodes
+	revisions *revisionCache
+	handlers  map[mesh.Method]mesh.Handler
+	mailboxes *mailbox.Service
+
+	// mailboxUsedAt is the uptime at which this instance last found a mailbox open, or received a call in one.
+	mailboxUsedAt atomic.Int64
+	// answeredAt is the uptime at the last reply of another member.
+	answeredAt atomic.Int64
+	// unjoinedCallCount counts the calls before the instance has joined.
+	unjoinedCallCount atomic.Int64
+}
+
 // Handler appends to e the reply to the request in d.
 type Handler func(ctx context.Context, d *codec.Decoder, e *codec.Encoder) error
 
 // HandleMethod registers serve. If that fails before its context ends, the reply is
 // empty: the caller then uses the store, and so gets the error with all its details.
-func (s *Service) HandleMethod(method mesh.Method, spanName string, serve Handler) {
-	s.registerHandler(method, func(ctx context.Context, payload []byte) ([]byte, error) {
+func (p *Endpoint) HandleMethod(method mesh.Method, spanName string, serve Handler) {
+	p.registerHandler(method, func(ctx context.Context, payload []byte) ([]byte, error) {
 		e := codec.Encoder{Bytes: make([]byte, 0, 512)}
-		err := s.Telemetry.TracePeerCall(ctx, spanName, func(ctx context.Context) error { return serve(ctx, codec.TakeBytes(payload), &e) })
+		err := p.Telemetry.TracePeerCall(ctx, spanName, func(ctx context.Context) error { return serve(ctx, codec.TakeBytes(payload), &e) })
 		switch {
 		case errors.Is(err, mesh.ErrUnavailable):
 			return nil, err
@@ -48,29 +75,29 @@ func (s *Service) HandleMethod(method mesh.Method, spanName string, serve Handle
 	})
 }
 
-func (s *Service) registerHandler(method mesh.Method, handler mesh.Handler) {
-	s.handlers[method] = handler
-	s.Mesh.HandleMethod(method, handler)
+func (p *Endpoint) registerHandler(method mesh.Method, handler mesh.Handler) {
+	p.handlers[method] = handler
+	p.Mesh.HandleMethod(method, handler)
 }
 
 // handleHeadMethod is HandleMethod for requests that begin with the start key of a head. It
 // relays those of a caller that cannot reach the owner, or does not know it yet.
-func (s *Service) handleHeadMethod(method mesh.Method, spanName string, serve Handler) {
-	s.HandleMethod(method|relayedMethodFlag, spanName, func(ctx context.Context, d *codec.Decoder, e *codec.Encoder) error {
-		if s.Mesh.HasGivenUpWork() {
+func (p *Endpoint) handleHeadMethod(method mesh.Method, spanName string, serve Handler) {
+	p.HandleMethod(method|relayedMethodFlag, spanName, func(ctx context.Context, d *codec.Decoder, e *codec.Encoder) error {
+		if p.Mesh.HasGivenUpWork() {
 			return mesh.ErrUnavailable
 		}
 		return serve(ctx, d, e)
 	})
-	serveLocally := s.handlers[method|relayedMethodFlag]
-	s.registerHandler(method, func(ctx context.Context, payload []byte) ([]byte, error) {
-		owner, found := s.Mesh.FindOwner(HashHead(codec.TakeBytes(payload).GetString()))
-		if !found || owner == s.Mesh.GetSelf() || s.Mesh.HasGivenUpWork() {
+	serveLocally := p.handlers[method|relayedMethodFlag]
+	p.registerHandler(method, func(ctx context.Context, payload []byte) ([]byte, error) {
+		owner, found := p.Mesh.FindOwner(HashHead(codec.TakeBytes(payload).GetString()))
+		if !found || owner == p.Mesh.GetSelf() || p.Mesh.HasGivenUpWork() {
 			return serveLocally(ctx, payload)
 		}
-		s.Telemetry.CountEvent(telemetry.OwnerRelayed)
-		s.Mesh.CheckSilentMember(owner, policy.MinPingTimeout) // The caller may have been the first to notice a failure.
-		reply, err := s.Mesh.CallMember(ctx, owner, method|relayedMethodFlag, payload)
+		p.Telemetry.CountEvent(telemetry.OwnerRelayed)
+		p.Mesh.CheckSilentMember(owner, policy.MinPingTimeout) // The caller may have been the first to notice a failure.
+		reply, err := p.Mesh.CallMember(ctx, owner, method|relayedMethodFlag, payload)
 		if errors.Is(err, mesh.ErrUnavailable) {
 			if reply, err = serveLocally(ctx, payload); errors.Is(err, transport.ErrRefused) {
 				return nil, mesh.ErrOverloaded // The owner may have handled its copy.
@@ -81,12 +108,12 @@ func (s *Service) handleHeadMethod(method mesh.Method, spanName string, serve Ha
 }
 
 // CallMember returns the reply of member, which may be this instance.
-func (s *Service) CallMember(ctx context.Context, member mesh.MemberID, method mesh.Method, payload []byte) (_ *codec.Decoder, err error) {
+func (p *Endpoint) CallMember(ctx context.Context, member mesh.MemberID, method mesh.Method, payload []byte) (_ *codec.Decoder, err error) {
 	var reply []byte
-	if member == s.Mesh.GetSelf() {
-		reply, err = s.handlers[method](ctx, payload)
-	} else if reply, err = s.Mesh.CallMember(ctx, member, method, payload); err == nil {
-		s.answeredAt.Store(int64(s.store.GetUptime()))
+	if member == p.Mesh.GetSelf() {
+		reply, err = p.handlers[method](ctx, payload)
+	} else if reply, err = p.Mesh.CallMember(ctx, member, method, payload); err == nil {
+		p.answeredAt.Store(int64(p.store.GetUptime()))
 	}
 	if err == nil && len(reply) > 0 {
 		return codec.TakeBytes(reply), nil
@@ -104,11 +131,11 @@ func explainFailure(ctx context.Context, cause error) error {
 
 // CallOwner is CallMember for the first available owner of hash. It repeats a call that an overloaded owner refuses, or
 // returns overload.ErrShed. That error also matches transport.ErrRefused if no member has handled the call, or ever will.
-func (s *Service) CallOwner(ctx context.Context, hash uint64, method mesh.Method, payload []byte) (*codec.Decoder, error) {
+func (p *Endpoint) CallOwner(ctx context.Context, hash uint64, method mesh.Method, payload []byte) (*codec.Decoder, error) {
 	var backoff overload.Backoff
 	for failedCount, mayBeHandled := 0, false; failedCount < policy.MaxOwnerCount; {
-		owner, found := s.Mesh.FindOwner(hash)
-		if !found && s.waitUntilJoined(ctx) {
+		owner, found := p.Mesh.FindOwner(hash)
+		if !found && p.waitUntilJoined(ctx) {
 			continue
 		}
 		if mayBeHandled && overload.GetPriority(ctx) == overload.PriorityRunningCommit {
@@ -117,9 +144,9 @@ func (s *Service) CallOwner(ctx context.Context, hash uint64, method mesh.Method
 		var reply *codec.Decoder
 		var err error
 		if found {
-			reply, err = s.callUnlessThrottled(ctx, owner, hash, method, payload)
+			reply, err = p.callUnlessThrottled(ctx, owner, hash, method, payload)
 		} else {
-			reply, err = s.callMailbox(ctx, method, payload)
+			reply, err = p.callMailbox(ctx, method, payload)
 		}
 		if mayBeHandled = mayBeHandled || !errors.Is(err, transport.ErrRefused); errors.Is(err, mesh.ErrUnavailable) {
 			failedCount++
@@ -127,7 +154,7 @@ func (s *Service) CallOwner(ctx context.Context, hash uint64, method mesh.Method
 		} else if !errors.Is(err, mesh.ErrOverloaded) {
 			return reply, err
 		}
-		if err := s.WaitForRetry(ctx, &backoff); err != nil && mayBeHandled {
+		if err := p.WaitForRetry(ctx, &backoff); err != nil && mayBeHandled {
 			return nil, err
 		} else if err != nil {
 			return nil, fmt.Errorf("%w: %w", err, transport.ErrRefused)
@@ -137,21 +164,21 @@ func (s *Service) CallOwner(ctx context.Context, hash uint64, method mesh.Method
 }
 
 // callUnlessThrottled is CallMember for the owner of unit.
-func (s *Service) callUnlessThrottled(ctx context.Context, owner mesh.MemberID, unit uint64, method mesh.Method, payload []byte) (*codec.Decoder, error) {
+func (p *Endpoint) callUnlessThrottled(ctx context.Context, owner mesh.MemberID, unit uint64, method mesh.Method, payload []byte) (*codec.Decoder, error) {
 	target := overload.ThrottleTarget{Unit: unit, Priority: overload.GetPriority(ctx)}
-	if deadline, _ := ctx.Deadline(); s.Overload.Units.IsTooLate(target, deadline) || !s.Overload.Units.ShouldSend(target, s.Settings.GetRandomFraction) {
+	if deadline, _ := ctx.Deadline(); p.Overload.Units.IsTooLate(target, deadline) || !p.Overload.Units.ShouldSend(target, p.Settings.GetRandomFraction) {
 		return nil, transport.ErrUnsent
 	}
-	reply, err := s.CallMember(ctx, owner, method, payload)
+	reply, err := p.CallMember(ctx, owner, method, payload)
 	if isRefused := errors.Is(err, mesh.ErrOverloaded); isRefused || err == nil {
-		s.Overload.Units.RecordReply(target, isRefused)
+		p.Overload.Units.RecordReply(target, isRefused)
 	}
 	return reply, err
 }
 
 // WaitForRetry is overload.State.WaitForRetry for a call that has failed with mesh.ErrOverloaded.
-func (s *Service) WaitForRetry(ctx context.Context, backoff *overload.Backoff) error {
-	return s.Overload.WaitForRetry(ctx, backoff, s.Settings.AddJitter(s.store.GetDelay(policy.Timeout(policy.ReferenceRoundTrip))))
+func (p *Endpoint) WaitForRetry(ctx context.Context, backoff *overload.Backoff) error {
+	return p.Overload.WaitForRetry(ctx, backoff, p.Settings.AddJitter(p.store.GetDelay(policy.Timeout(policy.ReferenceRoundTrip))))
 }
 
 // waitUntilJoined reports whether it has waited for the instance to join. The first calls of a new instance
@@ -159,25 +186,25 @@ func (s *Service) WaitForRetry(ctx context.Context, backoff *overload.Backoff) e
 //
 // After a long wait the calls continue newest first, at the rate at which they arrived. The load of the instance then only doubles.
 // An instance that is closing has left the roster for good, so its calls do not wait.
-func (s *Service) waitUntilJoined(ctx context.Context) bool {
+func (p *Endpoint) waitUntilJoined(ctx context.Context) bool {
 	isJoining := func() bool {
-		elapsed, isOutside := s.Mesh.GetTimeOutsideRoster()
-		return isOutside && !s.Tasks.IsDraining() && elapsed < s.store.GetDelay(policy.JoinTimeout)
+		elapsed, isOutside := p.Mesh.GetTimeOutsideRoster()
+		return isOutside && !p.Tasks.IsDraining() && elapsed < p.store.GetDelay(policy.JoinTimeout)
 	}
-	if !isJoining() || s.unjoinedCallCount.Add(1) <= policy.MaxUnjoinedCallCount {
+	if !isJoining() || p.unjoinedCallCount.Add(1) <= policy.MaxUnjoinedCallCount {
 		return false
 	}
 	startedAt := time.Now()
 	for isJoining() {
-		if background.SleepFor(ctx, s.store.GetRoundTrip()) != nil {
+		if background.SleepFor(ctx, p.store.GetRoundTrip()) != nil {
 			return false
 		}
 	}
-	return s.Mesh.GetMemberCount() == 0 ||
-		background.SleepUnless(ctx, min(time.Since(startedAt)-s.store.GetDelay(policy.RosterChangeTimeout), s.store.GetDelay(policy.JoinTimeout)), s.Tasks.GetDraining()) == nil
+	return p.Mesh.GetMemberCount() == 0 ||
+		background.SleepUnless(ctx, min(time.Since(startedAt)-p.store.GetDelay(policy.RosterChangeTimeout), p.store.GetDelay(policy.JoinTimeout)), p.Tasks.GetDraining()) == nil
 }
 
 // GetTimeWithoutOwner returns the time since the last reply of another member or use of a mailbox, or since the start.
-func (s *Service) GetTimeWithoutOwner() time.Duration {
-	return s.store.GetUptime() - time.Duration(max(s.answeredAt.Load(), s.mailboxUsedAt.Load()))
+func (p *Endpoint) GetTimeWithoutOwner() time.Duration {
+	return p.store.GetUptime() - time.Duration(max(p.answeredAt.Load(), p.mailboxUsedAt.Load()))
 }

@@ -4,12 +4,25 @@ import (
 	"context"
 	"time"
 
+	lru "github.com/hashicorp/golang-lru/v2"
+
 	"github.com/nuvola-fleet/ledger/internal/base/failure"
 	"github.com/nuvola-fleet/ledger/internal/base/telemetry"
 	"github.com/nuvola-fleet/ledger/internal/delivery/peer/slicing"
 	"github.com/nuvola-fleet/ledger/internal/format/codec"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
 )
+
+// Publisher sends replicas the changes of their slices, as the owner or the validator of a head.
+type Publisher struct {
+	*Endpoint
+	encoder   *viewEncoder
+	sliceMaps *SliceMaps
+
+	forwardedLoads forwardedLoads
+	// announcedEdits is by start key.
+	announcedEdits *lru.Cache[string, *announcedEdit]
+}
 
 // sliceQuery is the call of a follower to the owner or the validator.
 type sliceQuery struct {
@@ -52,52 +65,52 @@ func getSliceQuery(d *codec.Decoder) sliceQuery {
 }
 
 // serveSlice sends a follower the changes of its slice.
-func (s *Service) serveSlice(ctx context.Context, d *codec.Decoder, e *codec.Encoder) error {
+func (p *Publisher) serveSlice(ctx context.Context, d *codec.Decoder, e *codec.Encoder) error {
 	query := getSliceQuery(d)
 	if err := d.FinishDecoding(); err != nil {
 		return err
 	}
-	s.Mesh.RecordRead(query.unit, HashHead(query.start))
+	p.Mesh.RecordRead(query.unit, HashHead(query.start))
 	if query.hasSlices {
-		s.StoreSliceMap(query.start, query.knownMap)
+		p.sliceMaps.StoreSliceMap(query.start, query.knownMap)
 	}
 	var base *head.Slice
-	if served := s.revisions.findRevision(revisionKey{sliceID{start: query.start}, query.baseRevision}); served != nil {
+	if served := p.revisions.findRevision(revisionKey{sliceID{start: query.start}, query.baseRevision}); served != nil {
 		base = &served.Slice
 	}
 	arrivedAt := time.Now()
-	view, err := s.loadFollowedView(markRead(ctx), &query)
+	view, err := p.loadFollowedView(markRead(ctx), &query)
 	if err != nil {
 		return err
 	}
 	if query.unit == HashHead(query.start) {
-		s.Telemetry.CountEvent(telemetry.OwnerSliceRead)
-		s.recordLoad(&view.Slice, query.load)
+		p.Telemetry.CountEvent(telemetry.OwnerSliceRead)
+		p.sliceMaps.recordLoad(&view.Slice, query.load)
 	} else {
-		s.Telemetry.CountEvent(telemetry.ReplicaValidated)
-		s.forwardLoad(query.start, query.load)
+		p.Telemetry.CountEvent(telemetry.ReplicaValidated)
+		p.forwardLoad(query.start, query.load)
 	}
-	e.PutUint(s.sliceMaps.getMap(query.start).Version)
-	s.sliceMaps.putLaterMap(e, query.start, query.knownMap.Version)
+	e.PutUint(p.sliceMaps.getMap(query.start).Version)
+	p.sliceMaps.putLaterMap(e, query.start, query.knownMap.Version)
 	e.PutInt(int64(max(arrivedAt.Sub(view.requestedAt), 0)))
 	e.PutBool(base != nil)
 	intents := head.PutSlice(e, &view.Slice, base, query.bounds)
-	codec.PutList(e, s.listFinalStatuses(view, intents), head.PutStatus)
-	putNodeChanges(e, s.listNodeChanges(&view.Slice, base, query.bounds))
+	codec.PutList(e, p.encoder.listFinalStatuses(view, intents), head.PutStatus)
+	putNodeChanges(e, p.listNodeChanges(&view.Slice, base, query.bounds))
 	return nil
 }
 
-func (s *Service) loadFollowedView(ctx context.Context, query *sliceQuery) (*servedView, error) {
+func (p *Publisher) loadFollowedView(ctx context.Context, query *sliceQuery) (*servedView, error) {
 	if query.revision != 0 {
-		served := s.revisions.findRevision(revisionKey{sliceID{start: query.start}, query.revision})
+		served := p.revisions.findRevision(revisionKey{sliceID{start: query.start}, query.revision})
 		if served == nil {
 			return nil, failure.ErrNotInPartialView
 		}
 		return &servedView{servedRevision: served}, nil
 	}
-	stored, err := s.host.LoadStoredView(ctx, query.start, s.getFreshness(&headQuery{isStrong: query.isStrong, maxAge: query.maxAge}))
+	stored, err := p.host.LoadStoredView(ctx, query.start, p.getFreshness(&headQuery{isStrong: query.isStrong, maxAge: query.maxAge}))
 	if err != nil {
 		return nil, err
 	}
-	return s.revisions.retainStoredView(stored), nil
+	return p.revisions.retainStoredView(stored), nil
 }

@@ -28,7 +28,7 @@ const maxFollowerCount = 64
 // that from a store request that it sent after the call arrived. If it is late, the replica sends such a request itself.
 type follower struct {
 	sliceID
-	service *Service
+	server *replicaServer
 	// confirmations shares the calls of strong reads, and reloads those of other reads, by their revision or 0.
 	confirmations *delivery.Fetches[servedView]
 	reloads       background.SharedCalls[uint64, *servedView]
@@ -41,11 +41,11 @@ type follower struct {
 	ownerMapVersion atomic.Uint64
 }
 
-func (s *Service) getFollower(id sliceID) *follower {
+func (s *replicaServer) getFollower(id sliceID) *follower {
 	if f, found := s.followers.Get(id); found {
 		return f
 	}
-	f := &follower{sliceID: sliceID{strings.Clone(id.start), id.bounds.CloneBounds()}, service: s}
+	f := &follower{sliceID: sliceID{strings.Clone(id.start), id.bounds.CloneBounds()}, server: s}
 	f.confirmations = delivery.NewFetches[servedView](s.Tasks, func() uint64 { return s.host.RequireFresh().Sequence })
 	if concurrent, found, _ := s.followers.PeekOrAdd(f.sliceID, f); found {
 		return concurrent
@@ -91,7 +91,7 @@ func (f *follower) loadView(ctx context.Context, freshness delivery.Freshness, p
 
 // loadRevision returns a revision that this instance or the owner retains.
 func (f *follower) loadRevision(ctx context.Context, revision uint64) (*servedRevision, error) {
-	if served := f.service.revisions.findRevision(revisionKey{f.sliceID, revision}); served != nil {
+	if served := f.server.revisions.findRevision(revisionKey{f.sliceID, revision}); served != nil {
 		return served, nil
 	}
 	view, err := f.reloads.ShareCall(ctx, revision, func() (*servedView, error) { return f.requestSlice(ctx, sliceQuery{revision: revision}) })
@@ -112,7 +112,7 @@ func (f *follower) FindViewLocked(freshness delivery.Freshness) *servedView {
 
 // GetFetchInterval implements delivery.FetchSource.
 func (f *follower) GetFetchInterval(outstandingCount int) (interval time.Duration, isBlocked bool) {
-	return f.service.store.GetDelay(policy.ReplicaFetchInterval), outstandingCount >= delivery.MaxFetchCount
+	return f.server.store.GetDelay(policy.ReplicaFetchInterval), outstandingCount >= delivery.MaxFetchCount
 }
 
 // FetchView implements delivery.FetchSource.
@@ -124,7 +124,7 @@ func (f *follower) FetchView(ctx context.Context, beginRequest func() (uint64, t
 
 // fetchSlice returns the latest view after a request that freshness accepts.
 func (f *follower) fetchSlice(ctx context.Context, freshness delivery.Freshness) (*servedView, error) {
-	s := f.service
+	s := f.server
 	bypassOwner := func(ctx context.Context) (*servedView, error) {
 		s.Telemetry.CountEvent(telemetry.ReplicaOwnerBypassed)
 		stored, err := s.host.LoadStoredView(ctx, f.start, freshness)
@@ -141,7 +141,7 @@ func (f *follower) fetchSlice(ctx context.Context, freshness delivery.Freshness)
 		return view, err
 	}
 	// An overloaded owner refuses the call before any commit. The hedge then serves all reads of the slice, so it gets reserved tokens.
-	view, err := runHedged(overload.WithPriority(ctx, overload.PriorityMaintenance), s, s.store.GetDelay(policy.OwnerReplyTimeout), requestSlice, bypassOwner)
+	view, err := runHedged(overload.WithPriority(ctx, overload.PriorityMaintenance), s.Services, s.store.GetDelay(policy.OwnerReplyTimeout), requestSlice, bypassOwner)
 	if err != nil {
 		return nil, err
 	}
@@ -172,7 +172,7 @@ func selectLaterTime(first, second time.Time) time.Time {
 
 // requestSlice completes and sends query. The result has no sequence.
 func (f *follower) requestSlice(ctx context.Context, query sliceQuery) (*servedView, error) {
-	s := f.service
+	s := f.server
 	var base *head.Slice
 	if latest := f.latest.Load(); latest != nil {
 		base, query.baseRevision = &latest.Slice, latest.Revision
@@ -204,7 +204,7 @@ func (f *follower) requestSlice(ctx context.Context, query sliceQuery) (*servedV
 		return nil, errors.Join(ErrNoOwner, err)
 	}
 	f.ownerMapVersion.Store(mapVersion)
-	s.StoreSliceMap(f.start, laterMap)
+	s.sliceMaps.StoreSliceMap(f.start, laterMap)
 	s.revisions.retainRevision(view.servedRevision)
 	if len(changes.added)+len(changes.replaced) > 0 && !s.ownsHead(f.start) { // The owner needs the ETags of the nodes that it reclaims.
 		s.applyNodeChanges(changes)
@@ -213,7 +213,7 @@ func (f *follower) requestSlice(ctx context.Context, query sliceQuery) (*servedV
 }
 
 // sendSliceQuery calls the validator, unless the owner can answer without the store. Only the owner has every revision that it has written.
-func (s *Service) sendSliceQuery(ctx context.Context, query *sliceQuery) (*codec.Decoder, error) {
+func (s *replicaServer) sendSliceQuery(ctx context.Context, query *sliceQuery) (*codec.Decoder, error) {
 	if query.unit = query.knownMap.Validator; query.unit != 0 && (query.isStrong || query.revision != 0) {
 		d, err := s.CallOwner(ctx, query.unit, methodFollowSlice|relayedMethodFlag, encodeSliceQuery(query))
 		if !errors.Is(err, ErrNoOwner) {

@@ -120,7 +120,7 @@ func assignSlices(caller *peer.Service, keys keyrange.Range) {
 		ownUnit++
 	}
 	cut := makeKey(keyCount / 2)
-	caller.StoreSliceMap(keys.Start, slicing.Map{Version: 1, Slices: []slicing.Slice{
+	caller.SliceMaps.StoreSliceMap(keys.Start, slicing.Map{Version: 1, Slices: []slicing.Slice{
 		{Keys: keyrange.Range{Start: keys.Start, End: cut}, Units: []uint64{peer.HashHead(keys.Start)}}, {Keys: keyrange.Range{Start: cut, End: keys.End}, Units: []uint64{ownUnit}},
 	}})
 }

@@ -27,14 +27,14 @@ const methodPrepareUnit mesh.Method = 48
 const maxHandedOverNodeCount = 64
 
 // prepareMove implements mesh.MovePreparer.
-func (s *Service) prepareMove(ctx context.Context, unit placement.Unit, destination mesh.MemberID) {
+func (s *replicaServer) prepareMove(ctx context.Context, unit placement.Unit, destination mesh.MemberID) {
 	s.sendCachedNodes(ctx, unit, destination)
 	if unit.ID == unit.Head {
 		s.host.WaitForLayoutChange(ctx, unit.Head)
 	}
 }
 
-func (s *Service) sendCachedNodes(ctx context.Context, unit placement.Unit, destination mesh.MemberID) {
+func (s *replicaServer) sendCachedNodes(ctx context.Context, unit placement.Unit, destination mesh.MemberID) {
 	ctx, cancel := context.WithTimeout(ctx, s.store.GetDelay(policy.Timeout(policy.PlanInterval)))
 	defer cancel()
 	start, isFound := s.sliceMaps.findStart(unit.Head)
@@ -61,10 +61,10 @@ func (s *Service) sendCachedNodes(ctx context.Context, unit placement.Unit, dest
 }
 
 // findStart returns the start key of a known head whose hash is headHash.
-func (m *sliceMaps) findStart(headHash uint64) (string, bool) {
+func (m *SliceMaps) findStart(headHash uint64) (string, bool) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	for _, start := range slices.Concat(m.sampledHeads.Keys(), m.byStart.Keys()) {
+	for _, start := range slices.Concat(m.sampledHeads.Keys(), m.storeOrder.Keys()) {
 		if HashHead(start) == headHash {
 			return start, true
 		}
@@ -73,7 +73,7 @@ func (m *sliceMaps) findStart(headHash uint64) (string, bool) {
 }
 
 // listCachedNodes returns the cached nodes of both trees within bounds, from the roots down.
-func (s *Service) listCachedNodes(contents *head.Contents, bounds keyrange.Range) (ids []tree.ObjectID) {
+func (s *replicaServer) listCachedNodes(contents *head.Contents, bounds keyrange.Range) (ids []tree.ObjectID) {
 	keys := [...]keyrange.Range{tree.SectionLive: bounds, tree.SectionHistory: head.GetHistoryRange(bounds)}
 	parents := []*tree.Node{{Section: tree.SectionLive, Children: contents.LiveRoot}, {Section: tree.SectionHistory, Children: contents.HistoryRoot}}
 	for index := 0; index < len(parents); index++ {
@@ -90,12 +90,12 @@ func (s *Service) listCachedNodes(contents *head.Contents, bounds keyrange.Range
 }
 
 // servePreparation loads no node in an instance that is short of CPU. The GETs outlast the call.
-func (s *Service) servePreparation(ctx context.Context, d *codec.Decoder, e *codec.Encoder) error {
+func (s *replicaServer) servePreparation(ctx context.Context, d *codec.Decoder, e *codec.Encoder) error {
 	start, known, ids := d.GetString(), slicing.GetMap(d), codec.GetList(d, tree.GetNodeID)
 	if err := d.FinishDecoding(); err != nil {
 		return err
 	}
-	s.StoreSliceMap(start, known)
+	s.sliceMaps.StoreSliceMap(start, known)
 	if e.PutBool(true); s.Overload.IsShortOfCPU() {
 		return nil
 	}

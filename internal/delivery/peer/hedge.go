@@ -5,11 +5,12 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/nuvola-fleet/ledger/internal/base/instance"
 	"github.com/nuvola-fleet/ledger/internal/overload"
 )
 
 // runHedged returns the result of call. After delay it runs hedge too, if the budget permits, and the first success counts.
-func runHedged[Result any](ctx context.Context, s *Service, delay time.Duration, call, hedge func(context.Context) (*Result, error)) (*Result, error) {
+func runHedged[Result any](ctx context.Context, s instance.Services, delay time.Duration, call, hedge func(context.Context) (*Result, error)) (*Result, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	var hedged atomic.Pointer[Result]

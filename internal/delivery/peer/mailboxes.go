@@ -26,40 +26,40 @@ func isMailboxMethod(method mesh.Method) bool {
 }
 
 // needsMailbox reports whether this instance can reach the owner of the head at start only through the store.
-func (s *Service) needsMailbox(start string) bool { return s.Mesh.IsIsolated() && !s.ownsHead(start) }
+func (p *Endpoint) needsMailbox(start string) bool { return p.Mesh.IsIsolated() && !p.ownsHead(start) }
 
 // loadMailboxView returns the encoded partial view in the mailbox of the head at start, or ErrNoOwner.
-func (s *Service) loadMailboxView(ctx context.Context, start string, maxAge policy.Delay) (string, error) {
+func (p *Endpoint) loadMailboxView(ctx context.Context, start string, maxAge policy.Delay) (string, error) {
 	for {
-		view, err := s.mailboxes.LoadView(ctx, start, maxAge)
+		view, err := p.mailboxes.LoadView(ctx, start, maxAge)
 		if err == nil {
-			s.recordMailboxUse()
+			p.recordMailboxUse()
 			return view, nil
 		}
-		silence := s.store.GetUptime() - time.Duration(s.answeredAt.Load())
-		if !errors.Is(err, mailbox.ErrClosed) || silence > s.store.GetDelay(policy.GetMailboxOpeningTimeout(s.Mesh.GetRosterSize())) {
+		silence := p.store.GetUptime() - time.Duration(p.answeredAt.Load())
+		if !errors.Is(err, mailbox.ErrClosed) || silence > p.store.GetDelay(policy.GetMailboxOpeningTimeout(p.Mesh.GetRosterSize())) {
 			return "", explainFailure(ctx, err)
 		}
-		if background.SleepFor(ctx, s.store.GetDelay(policy.InboxInterval)) != nil || !s.Mesh.IsIsolated() {
+		if background.SleepFor(ctx, p.store.GetDelay(policy.InboxInterval)) != nil || !p.Mesh.IsIsolated() {
 			return "", explainFailure(ctx, mesh.ErrUnavailable)
 		}
 	}
 }
 
 // callMailbox is CallMember for an owner that this instance does not reach. Reads are too many for a PUT each.
-func (s *Service) callMailbox(ctx context.Context, method mesh.Method, payload []byte) (*codec.Decoder, error) {
-	if !s.Mesh.IsIsolated() || !isMailboxMethod(method) || overload.GetPriority(ctx) <= overload.PriorityRead || len(payload) >= mailbox.MaxMessageSize {
+func (p *Endpoint) callMailbox(ctx context.Context, method mesh.Method, payload []byte) (*codec.Decoder, error) {
+	if !p.Mesh.IsIsolated() || !isMailboxMethod(method) || overload.GetPriority(ctx) <= overload.PriorityRead || len(payload) >= mailbox.MaxMessageSize {
 		return nil, ErrNoOwner
 	}
 	start := codec.TakeBytes(payload).GetString()
-	if _, err := s.loadMailboxView(ctx, start, policy.MailboxTimeout); err != nil {
+	if _, err := p.loadMailboxView(ctx, start, policy.MailboxTimeout); err != nil {
 		return nil, err
 	}
 	deadline, hasDeadline := ctx.Deadline()
-	if hasDeadline && time.Until(deadline) < s.mailboxes.EstimateCallTime() && overload.GetPriority(ctx) < overload.PriorityInDoubt {
+	if hasDeadline && time.Until(deadline) < p.mailboxes.EstimateCallTime() && overload.GetPriority(ctx) < overload.PriorityInDoubt {
 		return nil, transport.ErrUnsent // A Commit would probably have an unknown outcome.
 	}
-	reply, err := s.mailboxes.SendCall(ctx, start, append([]byte{byte(method)}, payload...), true)
+	reply, err := p.mailboxes.SendCall(ctx, start, append([]byte{byte(method)}, payload...), true)
 	switch {
 	case len(reply) > 0:
 		return codec.TakeBytes(reply), nil
@@ -70,41 +70,41 @@ func (s *Service) callMailbox(ctx context.Context, method mesh.Method, payload [
 }
 
 // postResolve is forwardRequest for a deferrable Resolve, which counts as done once it is in the mailbox.
-func (s *Service) postResolve(ctx context.Context, f *forwardedRequest) (delivery.Result, error) {
-	view, err := s.decodeMailboxView(ctx, f.start, policy.MailboxTimeout)
+func (c *Client) postResolve(ctx context.Context, f *forwardedRequest) (delivery.Result, error) {
+	view, err := c.decodeMailboxView(ctx, f.start, policy.MailboxTimeout)
 	if err == nil && !view.Keys.ContainsKey(f.request.RoutingKey) {
 		return delivery.Result{Outcome: head.Outcome{Code: head.CodeWrongRange}, View: view}, nil
 	}
 	if err == nil {
-		_, err = s.mailboxes.SendCall(ctx, f.start, append([]byte{byte(methodSubmitRequest)}, encodeForwardedRequest(f)...), false)
+		_, err = c.mailboxes.SendCall(ctx, f.start, append([]byte{byte(methodSubmitRequest)}, encodeForwardedRequest(f)...), false)
 	}
 	return delivery.Result{Outcome: head.Outcome{Code: head.CodeDone}, View: view}, err
 }
 
 // LocateHead returns a partial view of a revision that the owner has lately known. It may lack the intents of extent.
-func (s *Service) LocateHead(ctx context.Context, start string, extent *head.Extent) (*delivery.View, error) {
-	if s.needsMailbox(start) {
-		return s.decodeMailboxView(ctx, start, policy.Interval(0))
+func (c *Client) LocateHead(ctx context.Context, start string, extent *head.Extent) (*delivery.View, error) {
+	if c.needsMailbox(start) {
+		return c.decodeMailboxView(ctx, start, policy.Interval(0))
 	}
-	return s.LoadPartialView(ctx, start, delivery.Freshness{}, extent)
+	return c.LoadPartialView(ctx, start, delivery.Freshness{}, extent)
 }
 
-func (s *Service) decodeMailboxView(ctx context.Context, start string, maxAge policy.Delay) (*delivery.View, error) {
-	view, err := s.loadMailboxView(ctx, start, maxAge)
+func (c *Client) decodeMailboxView(ctx context.Context, start string, maxAge policy.Delay) (*delivery.View, error) {
+	view, err := c.loadMailboxView(ctx, start, maxAge)
 	if err != nil {
 		return nil, err
 	}
-	return s.decodeView(codec.NewDecoder(view), start, time.Now())
+	return c.decodeView(codec.NewDecoder(view), start, time.Now())
 }
 
-func (s *Service) recordMailboxUse() {
-	s.mailboxUsedAt.Store(int64(s.store.GetUptime()))
-	s.Overload.RecordFallback()
+func (p *Endpoint) recordMailboxUse() {
+	p.mailboxUsedAt.Store(int64(p.store.GetUptime()))
+	p.Overload.RecordFallback()
 }
 
 // busyHead implements mailbox.Owner.
 type busyHead struct {
-	*Service
+	*Owner
 	start string
 }
 
@@ -112,15 +112,15 @@ type busyHead struct {
 func isBusy(view *delivery.View) bool { return view.Load.InboxCount > 0 || view.Load.Group != 0 }
 
 // noticeServedView starts openMailboxOnDemand for a busy head.
-func (s *Service) noticeServedView(view *delivery.View) {
+func (o *Owner) noticeServedView(view *delivery.View) {
 	if !isBusy(view) {
 		return
 	}
-	s.busyHeads.UpdateState(view.Keys.Start, func(state *busyState) bool {
+	o.busyHeads.UpdateState(view.Keys.Start, func(state *busyState) bool {
 		if state.servedAt.IsZero() {
-			s.Tasks.StartGoroutine(busyHead{s, strings.Clone(view.Keys.Start)}.openMailboxOnDemand)
+			o.Tasks.StartGoroutine(busyHead{o, strings.Clone(view.Keys.Start)}.openMailboxOnDemand)
 		}
-		*state = busyState{time.Now(), view.Load.GetRate(), policy.AreInboxesCostly(view.Load.InboxCount, s.Mesh.GetRosterSize())}
+		*state = busyState{time.Now(), view.Load.GetRate(), policy.AreInboxesCostly(view.Load.InboxCount, o.Mesh.GetRosterSize())}
 		return true
 	})
 }
@@ -164,7 +164,7 @@ func (h busyHead) EncodeView(ctx context.Context) ([]byte, error) {
 		return nil, err
 	}
 	var e codec.Encoder
-	err = h.encodeView(ctx, &e, view, &head.Extent{Keys: keyrange.ForKey(h.start)})
+	err = h.encoder.encodeView(ctx, &e, view, &head.Extent{Keys: keyrange.ForKey(h.start)})
 	return e.Bytes, err
 }
 

@@ -33,9 +33,9 @@ func getNotification(d *codec.Decoder) notification {
 }
 
 // fireWatches records that revision has changed some watches, and ends others.
-func (s *Service) fireWatches(h *watchedSlice, revision uint64, changed, ended []*watch) {
-	s.notifier.mutex.Lock()
-	defer s.notifier.mutex.Unlock()
+func (n *Notifier) fireWatches(h *watchedSlice, revision uint64, changed, ended []*watch) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
 	for index, w := range slices.Concat(changed, ended) {
 		if w.member.watches[w.id] != w || w.hasEnded {
 			continue
@@ -89,9 +89,9 @@ func (h *watchedSlice) takeOverdueChanges(member *memberWatches) (changes notifi
 }
 
 // notifyMembers calls each member that has fired watches and no outstanding call. view is the last that has been compared, or nil.
-func (s *Service) notifyMembers(h *watchedSlice, view *servedView) {
-	s.notifier.mutex.Lock()
-	defer s.notifier.mutex.Unlock()
+func (n *Notifier) notifyMembers(h *watchedSlice, view *servedView) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
 	var due []*memberWatches
 	for _, member := range h.members {
 		if view != nil && view.sequence > member.localSequence {
@@ -112,27 +112,27 @@ func (s *Service) notifyMembers(h *watchedSlice, view *servedView) {
 		e := &codec.Encoder{Bytes: make([]byte, 0, 512)}
 		changes, keys := member.listChanges()
 		e.PutString(h.start)
-		s.sliceMaps.putLaterMap(e, h.start, member.mapVersion)
+		n.sliceMaps.putLaterMap(e, h.start, member.mapVersion)
 		e.PutUint(member.confirmedSequence)
 		putNotification(e, changes)
-		s.Tasks.StartGoroutine(func(ctx context.Context) {
+		n.Tasks.StartGoroutine(func(ctx context.Context) {
 			ctx = overload.WithPriority(markRead(ctx), overload.PriorityRead)
-			s.encodeChangedKeys(ctx, e, h.groupID, view, keys)
-			s.sendNotification(ctx, h, member, changes, e.Bytes)
+			n.encodeChangedKeys(ctx, e, h.groupID, view, keys)
+			n.sendNotification(ctx, h, member, changes, e.Bytes)
 		})
 	}
 }
 
 // encodeChangedKeys appends a partial view of keys, which saves their subscriber a read for each, unless that is too large.
-func (s *Service) encodeChangedKeys(ctx context.Context, e *codec.Encoder, id groupID, view *servedView, keys []string) {
+func (n *Notifier) encodeChangedKeys(ctx context.Context, e *codec.Encoder, id groupID, view *servedView, keys []string) {
 	const maxViewSize = 256 << 10
 	if size := len(e.Bytes); view != nil && len(keys) > 0 && len(keys) <= policy.MaxPartialViewCount {
-		s.recordNotification(id, view, keys[0])
-		ctx, cancel := context.WithTimeout(ctx, s.store.GetDelay(policy.Timeout(policy.NotificationTimeout)))
+		n.recordNotification(id, view, keys[0])
+		ctx, cancel := context.WithTimeout(ctx, n.store.GetDelay(policy.Timeout(policy.NotificationTimeout)))
 		defer cancel()
 		extent := newBatchExtent(keys)
 		if e.PutBool(true); !isViewTooLarge(&view.Contents, extent) &&
-			s.encodePartialView(ctx, e, view, extent, fragmentLimits{bounds: id.bounds}) == nil && len(e.Bytes) <= maxViewSize {
+			n.encoder.encodePartialView(ctx, e, view, extent, fragmentLimits{bounds: id.bounds}) == nil && len(e.Bytes) <= maxViewSize {
 			return
 		}
 		e.Bytes = e.Bytes[:size]
@@ -140,17 +140,17 @@ func (s *Service) encodeChangedKeys(ctx context.Context, e *codec.Encoder, id gr
 	e.PutBool(false)
 }
 
-func (s *Service) sendNotification(ctx context.Context, h *watchedSlice, member *memberWatches, changes notification, payload []byte) {
-	s.Telemetry.CountEvent(telemetry.ReplicaNotified)
-	d, err := s.CallMember(ctx, member.id, methodNotify, codec.CompressMessage(payload))
+func (n *Notifier) sendNotification(ctx context.Context, h *watchedSlice, member *memberWatches, changes notification, payload []byte) {
+	n.Telemetry.CountEvent(telemetry.ReplicaNotified)
+	d, err := n.CallMember(ctx, member.id, methodNotify, codec.CompressMessage(payload))
 	if err != nil {
-		_ = background.SleepFor(ctx, s.Settings.AddJitter(policy.NotificationTimeout)) // The goroutine of h ends with ctx too.
+		_ = background.SleepFor(ctx, n.Settings.AddJitter(policy.NotificationTimeout)) // The goroutine of h ends with ctx too.
 	}
-	s.notifier.mutex.Lock()
-	defer s.notifier.mutex.Unlock()
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
 	if err == nil {
 		h.acknowledgeChanges(member, changes)
-		member.mapVersion, member.memberSequence, member.localSequence = d.GetUint(), d.GetUint(), s.host.RequireFresh().Sequence
+		member.mapVersion, member.memberSequence, member.localSequence = d.GetUint(), d.GetUint(), n.host.RequireFresh().Sequence
 	}
 	if member.isNotifying = false; len(member.fired) > 0 {
 		background.NotifyChannel(h.wake)
@@ -158,11 +158,11 @@ func (s *Service) sendNotification(ctx context.Context, h *watchedSlice, member 
 }
 
 // recordNotification counts a notification of key as load of its slice.
-func (s *Service) recordNotification(id groupID, view *servedView, key string) {
-	s.Mesh.RecordRead(id.unit, HashHead(id.start))
+func (n *Notifier) recordNotification(id groupID, view *servedView, key string) {
+	n.Mesh.RecordRead(id.unit, HashHead(id.start))
 	if load := (slicing.Load{Key: key, NotificationCount: 1}); id.bounds == (keyrange.Range{}) {
-		s.recordLoad(&view.Slice, load)
+		n.sliceMaps.recordLoad(&view.Slice, load)
 	} else {
-		s.getFollower(id.sliceID).recordLoad(load)
+		n.replicas.getFollower(id.sliceID).recordLoad(load)
 	}
 }

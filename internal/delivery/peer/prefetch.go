@@ -42,7 +42,7 @@ func getNodeChanges(d *codec.Decoder) nodeChanges {
 }
 
 // AnnounceNodes reports the stored nodes of an edit of view that is about to be submitted.
-func (s *Service) AnnounceNodes(view *delivery.View, nodes []*tree.Node) {
+func (p *Publisher) AnnounceNodes(view *delivery.View, nodes []*tree.Node) {
 	edit := &announcedEdit{treeVersion: view.TreeVersion}
 	for _, node := range nodes {
 		if count := len(node.Children); count > 0 {
@@ -50,18 +50,18 @@ func (s *Service) AnnounceNodes(view *delivery.View, nodes []*tree.Node) {
 			edit.pointers[node.Section] = append(edit.pointers[node.Section], tree.Pointer{ID: node.ID, Keys: keys.CloneBounds()})
 		}
 	}
-	s.announcedEdits.Add(strings.Clone(view.Keys.Start), edit)
-	if validator := s.GetSliceMap(view.Keys.Start).Validator; validator != 0 {
-		s.sendEdit(validator, view.Keys.Start, edit)
+	p.announcedEdits.Add(strings.Clone(view.Keys.Start), edit)
+	if validator := p.sliceMaps.GetSliceMap(view.Keys.Start).Validator; validator != 0 {
+		p.sendEdit(validator, view.Keys.Start, edit)
 	}
 }
 
 // listNodeChanges returns the changes for the follower of bounds that moves from base, which may be nil, to current.
-func (s *Service) listNodeChanges(current, base *head.Slice, bounds keyrange.Range) (changes nodeChanges) {
+func (p *Publisher) listNodeChanges(current, base *head.Slice, bounds keyrange.Range) (changes nodeChanges) {
 	if base == nil {
 		return changes
 	}
-	if edit, found := s.announcedEdits.Get(current.Keys.Start); found && edit.treeVersion == base.TreeVersion {
+	if edit, found := p.announcedEdits.Get(current.Keys.Start); found && edit.treeVersion == base.TreeVersion {
 		for section, keys := range [...]keyrange.Range{bounds, head.GetHistoryRange(bounds)} {
 			for _, pointer := range edit.pointers[section] {
 				if pointer.Keys.OverlapsRange(keys) {
@@ -81,7 +81,7 @@ func (s *Service) listNodeChanges(current, base *head.Slice, bounds keyrange.Ran
 	return changes
 }
 
-func (s *Service) applyNodeChanges(changes nodeChanges) {
+func (s *replicaServer) applyNodeChanges(changes nodeChanges) {
 	for _, id := range changes.added {
 		if isStarted, _ := s.prefetchedNodes.ContainsOrAdd(id, struct{}{}); !isStarted {
 			s.Tasks.StartGoroutine(func(ctx context.Context) {
@@ -108,11 +108,11 @@ type preparedFragments struct {
 }
 
 // prefetchExtent reads extent in cached, if its trees are probably current. The read that follows reports errors.
-func (s *Service) prefetchExtent(ctx context.Context, cached *servedView, extent *head.Extent, limits fragmentLimits) preparedFragments {
+func (v *viewEncoder) prefetchExtent(ctx context.Context, cached *servedView, extent *head.Extent, limits fragmentLimits) preparedFragments {
 	if age := time.Since(cached.requestedAt); age >= policy.MaxReplicaViewAge && age.Seconds()*cached.Load.GetRate() >= policy.MaxMissedWriteCount {
 		return preparedFragments{}
 	}
-	fragments, err := s.readFragments(ctx, cached.servedRevision, extent, limits)
+	fragments, err := v.readFragments(ctx, cached.servedRevision, extent, limits)
 	if err != nil || fragments.getSize() > overload.MaxSmallReplySize {
 		return preparedFragments{}
 	}

@@ -4,13 +4,18 @@ import (
 	"context"
 	"time"
 
-	"github.com/nuvola-fleet/ledger/internal/base/telemetry"
 	"github.com/nuvola-fleet/ledger/internal/delivery"
 	"github.com/nuvola-fleet/ledger/internal/delivery/peer/slicing"
 	"github.com/nuvola-fleet/ledger/internal/format/codec"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/format/tree"
 )
+
+// Client sends reads and requests to owners and replicas, and decodes their views.
+type Client struct {
+	*Endpoint
+	sliceMaps *SliceMaps
+}
 
 type readKey struct{}
 
@@ -66,33 +71,33 @@ func (q *headQuery) suitsReplica() bool {
 }
 
 // getFreshness must be called after q has arrived.
-func (s *Service) getFreshness(q *headQuery) delivery.Freshness {
+func (p *Endpoint) getFreshness(q *headQuery) delivery.Freshness {
 	if q.isStrong {
-		return s.host.RequireFresh()
+		return p.host.RequireFresh()
 	}
 	return delivery.Freshness{MaxAge: q.maxAge}
 }
 
 // LoadPartialView returns a partial view of the head that starts at start, or ErrNoOwner.
-func (s *Service) LoadPartialView(ctx context.Context, start string, freshness delivery.Freshness, extent *head.Extent) (*delivery.View, error) {
-	return s.loadPartialView(ctx, &headQuery{start: start, isStrong: freshness.Sequence != 0, maxAge: freshness.MaxAge, extent: *extent, needsOwner: freshness.NeedsOwner, isForWait: freshness.SharesCalls})
+func (c *Client) LoadPartialView(ctx context.Context, start string, freshness delivery.Freshness, extent *head.Extent) (*delivery.View, error) {
+	return c.loadPartialView(ctx, &headQuery{start: start, isStrong: freshness.Sequence != 0, maxAge: freshness.MaxAge, extent: *extent, needsOwner: freshness.NeedsOwner, isForWait: freshness.SharesCalls})
 }
 
 // PreviewHead is LoadPartialView for the last revision that the owner knows.
-func (s *Service) PreviewHead(ctx context.Context, start string, extent *head.Extent) (*delivery.View, error) {
-	return s.loadPartialView(ctx, &headQuery{start: start, extent: *extent, needsOwner: true})
+func (c *Client) PreviewHead(ctx context.Context, start string, extent *head.Extent) (*delivery.View, error) {
+	return c.loadPartialView(ctx, &headQuery{start: start, extent: *extent, needsOwner: true})
 }
 
-func (s *Service) loadPartialView(ctx context.Context, query *headQuery) (*delivery.View, error) {
-	sent, sentAt := s.host.RequireFresh(), time.Now()
-	d, source, err := s.sendQuery(ctx, query)
+func (c *Client) loadPartialView(ctx context.Context, query *headQuery) (*delivery.View, error) {
+	sent, sentAt := c.host.RequireFresh(), time.Now()
+	d, source, err := c.sendQuery(ctx, query)
 	if err != nil {
 		return nil, err
 	}
 	if query.suitsReplica() {
-		s.sliceMaps.startedCount.Add(1)
+		c.sliceMaps.startedCount.Add(1)
 	}
-	view, err := s.decodeSourcedView(d, query.start, sentAt, source)
+	view, err := c.decodeSourcedView(d, query.start, sentAt, source)
 	if err == nil && query.isStrong {
 		view.Sequence, view.RequestedAt = sent.Sequence, sentAt
 	}
@@ -100,61 +105,25 @@ func (s *Service) loadPartialView(ctx context.Context, query *headQuery) (*deliv
 }
 
 // sendQuery calls a replica of the first key of query, or else the owner. It returns the encoded view.
-func (s *Service) sendQuery(ctx context.Context, query *headQuery) (*codec.Decoder, replica, error) {
+func (c *Client) sendQuery(ctx context.Context, query *headQuery) (*codec.Decoder, replica, error) {
 	e := codec.Encoder{Bytes: make([]byte, 0, 256)}
 	putHeadQuery(&e, query)
-	known := s.GetSliceMap(query.start)
+	known := c.sliceMaps.GetSliceMap(query.start)
 	e.PutUint(known.Version)
 	e.PutBool(query.isForWait)
-	if target := s.selectReplica(known, tree.SectionLive, query.extent.Keys, query.extent.Reverse); target.slice != nil &&
+	if target := c.selectReplica(known, tree.SectionLive, query.extent.Keys, query.extent.Reverse); target.slice != nil &&
 		query.suitsReplica() && known.GetKeys().ContainsRange(query.extent.Keys) {
-		d, err := s.callReplica(ctx, target, methodReadReplica, e.Bytes)
+		d, err := c.callReplica(ctx, target, methodReadReplica, e.Bytes)
 		if err != nil {
 			return nil, target, err
 		}
-		if s.StoreSliceMap(query.start, slicing.GetMap(d)); d.GetBool() {
+		if c.sliceMaps.StoreSliceMap(query.start, slicing.GetMap(d)); d.GetBool() {
 			return d, target, nil
 		}
 	}
-	d, err := decompressReply(s.CallOwner(ctx, HashHead(query.start), methodReadOwner, e.Bytes))
+	d, err := decompressReply(c.CallOwner(ctx, HashHead(query.start), methodReadOwner, e.Bytes))
 	if err == nil {
-		s.StoreSliceMap(query.start, slicing.GetMap(d))
+		c.sliceMaps.StoreSliceMap(query.start, slicing.GetMap(d))
 	}
 	return d, replica{}, err
-}
-
-func (s *Service) serveOwnerRead(ctx context.Context, d *codec.Decoder, e *codec.Encoder) error {
-	query, knownVersion := getSlicedQuery(d)
-	if err := d.FinishDecoding(); err != nil {
-		return err
-	}
-	view, err := s.loadOwnedView(ctx, &query)
-	if err != nil {
-		return err
-	}
-	if query.suitsReplica() {
-		s.recordLoad(&view.Slice, query.getLoad())
-	}
-	if s.sliceMaps.putLaterMap(e, query.start, knownVersion); isViewTooLarge(&view.Contents, &query.extent) {
-		return nil
-	}
-	return s.encodeOwnedView(markRead(ctx), e, view, &query.extent)
-}
-
-func (s *Service) loadOwnedView(ctx context.Context, query *headQuery) (*servedView, error) {
-	s.Telemetry.CountEvent(telemetry.OwnerRead)
-	if query.isRead() {
-		ctx = markRead(ctx)
-		s.Mesh.RecordRead(HashHead(query.start), HashHead(query.start))
-	}
-	view, err := s.host.ConfirmStoredView(ctx, query.start, s.getFreshness(query), func(cached *delivery.View) {
-		if len(s.GetSliceMap(query.start).Slices) == 0 {
-			s.prefetchExtent(ctx, s.revisions.retainStoredView(cached), &query.extent, fragmentLimits{})
-		}
-	})
-	if err != nil {
-		return nil, err
-	}
-	s.noticeServedView(view)
-	return s.revisions.retainStoredView(view), nil
 }

@@ -5,6 +5,8 @@ import (
 	"slices"
 	"time"
 
+	lru "github.com/hashicorp/golang-lru/v2"
+
 	"github.com/nuvola-fleet/ledger/internal/base/telemetry"
 	"github.com/nuvola-fleet/ledger/internal/delivery/peer/mesh"
 	"github.com/nuvola-fleet/ledger/internal/delivery/peer/slicing"
@@ -13,6 +15,17 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/format/tree"
 	"github.com/nuvola-fleet/ledger/internal/policy"
 )
+
+// replicaServer has the slices that this instance follows.
+type replicaServer struct {
+	*Endpoint
+	encoder   *viewEncoder
+	sliceMaps *SliceMaps
+
+	followers *lru.Cache[sliceID, *follower]
+	// prefetchedNodes has the announced nodes that this instance has requested.
+	prefetchedNodes *lru.Cache[tree.ObjectID, struct{}]
+}
 
 // A replica answers the reads of one slice, and reads all their nodes through its own cache. Any
 // member can do that for any bounds, so a replica neither checks the placement nor relays.
@@ -25,16 +38,16 @@ type replica struct {
 }
 
 // selectReplica returns a random replica of the slice that slicing.Map.FindSlice returns.
-func (s *Service) selectReplica(known slicing.Map, section tree.Section, keys keyrange.Range, isReverse bool) replica {
+func (c *Client) selectReplica(known slicing.Map, section tree.Section, keys keyrange.Range, isReverse bool) replica {
 	slice := known.FindSlice(section, keys, isReverse)
 	if slice == nil || len(slice.Units) == 1 {
 		return replica{slice: slice}
 	}
-	return replica{slice, int(s.Settings.GetRandom() % uint64(len(slice.Units)))}
+	return replica{slice, int(c.Settings.GetRandom() % uint64(len(slice.Units)))}
 }
 
 // callReplica appends the bounds and the unit of target to request, and sends that. A late call is hedged to another member.
-func (s *Service) callReplica(ctx context.Context, target replica, method mesh.Method, request []byte) (*codec.Decoder, error) {
+func (c *Client) callReplica(ctx context.Context, target replica, method mesh.Method, request []byte) (*codec.Decoder, error) {
 	units := target.slice.Units
 	addTarget := func(request []byte, unit uint64) []byte {
 		e := codec.Encoder{Bytes: request}
@@ -42,29 +55,29 @@ func (s *Service) callReplica(ctx context.Context, target replica, method mesh.M
 		e.PutUint(unit)
 		return e.Bytes
 	}
-	return decompressReply(runHedged(ctx, s, s.getHedgeDelay(method), func(ctx context.Context) (*codec.Decoder, error) {
-		return s.CallOwner(ctx, units[target.index], method, addTarget(request, units[target.index]))
+	return decompressReply(runHedged(ctx, c.Services, c.getHedgeDelay(method), func(ctx context.Context) (*codec.Decoder, error) {
+		return c.CallOwner(ctx, units[target.index], method, addTarget(request, units[target.index]))
 	}, func(ctx context.Context) (*codec.Decoder, error) {
-		member, found := s.Mesh.FindAlternate(units[target.index])
+		member, found := c.Mesh.FindAlternate(units[target.index])
 		if len(units) > 1 {
-			member, found = s.Mesh.FindOwner(units[(target.index+1)%len(units)])
+			member, found = c.Mesh.FindOwner(units[(target.index+1)%len(units)])
 		}
-		if !found || s.Overload.IsShortOfCPU() {
+		if !found || c.Overload.IsShortOfCPU() {
 			return nil, ErrNoOwner
 		}
-		s.Telemetry.CountEvent(telemetry.ReplicaHedged)
-		return s.CallMember(ctx, member, method, addTarget(slices.Clip(request), 0))
+		c.Telemetry.CountEvent(telemetry.ReplicaHedged)
+		return c.CallMember(ctx, member, method, addTarget(slices.Clip(request), 0))
 	}))
 }
 
 // getHedgeDelay lets a replica bypass its owner first. It grows when all calls are late, because the other member may have no node of the slice.
-func (s *Service) getHedgeDelay(method mesh.Method) time.Duration {
-	bypassDelay := s.store.GetDelay(policy.OwnerReplyTimeout)
-	return bypassDelay + max(bypassDelay, s.Mesh.GetLateDelay(method))
+func (c *Client) getHedgeDelay(method mesh.Method) time.Duration {
+	bypassDelay := c.store.GetDelay(policy.OwnerReplyTimeout)
+	return bypassDelay + max(bypassDelay, c.Mesh.GetLateDelay(method))
 }
 
 // finishReplicaRequest reads what callReplica has appended, and counts the read.
-func (s *Service) finishReplicaRequest(d *codec.Decoder, start string) (*follower, error) {
+func (s *replicaServer) finishReplicaRequest(d *codec.Decoder, start string) (*follower, error) {
 	bounds, unit := getKeys(d), d.GetUint()
 	if bounds.Start == "" {
 		d.RecordError("the slice has no start key")
@@ -81,7 +94,7 @@ func (s *Service) finishReplicaRequest(d *codec.Decoder, start string) (*followe
 	return s.getFollower(sliceID{start, bounds}), nil
 }
 
-func (s *Service) serveReplicaRead(ctx context.Context, d *codec.Decoder, e *codec.Encoder) error {
+func (s *replicaServer) serveReplicaRead(ctx context.Context, d *codec.Decoder, e *codec.Encoder) error {
 	query, knownVersion := getSlicedQuery(d)
 	f, err := s.finishReplicaRequest(d, query.start)
 	if err != nil {
@@ -92,7 +105,7 @@ func (s *Service) serveReplicaRead(ctx context.Context, d *codec.Decoder, e *cod
 	ctx = markRead(ctx)
 	var prepared preparedFragments
 	limits := fragmentLimits{bounds: f.bounds}
-	view, err := f.loadView(ctx, s.getFreshness(&query), func(cached *servedView) { prepared = s.prefetchExtent(ctx, cached, &query.extent, limits) })
+	view, err := f.loadView(ctx, s.getFreshness(&query), func(cached *servedView) { prepared = s.encoder.prefetchExtent(ctx, cached, &query.extent, limits) })
 	if err != nil {
 		return err
 	}
@@ -102,15 +115,15 @@ func (s *Service) serveReplicaRead(ctx context.Context, d *codec.Decoder, e *cod
 		return nil
 	}
 	if !prepared.isValidFor(view.servedRevision, &query.extent) {
-		return s.encodePartialView(ctx, e, view, &query.extent, limits)
+		return s.encoder.encodePartialView(ctx, e, view, &query.extent, limits)
 	}
-	s.encodeViewHeader(e, view, &query.extent)
+	s.encoder.encodeViewHeader(e, view, &query.extent)
 	e.Bytes = append(e.Bytes, prepared.encoded...)
 	return nil
 }
 
 // serveReplicaRevision continues a read in the revision of its partial view, which another member may have sent.
-func (s *Service) serveReplicaRevision(ctx context.Context, d *codec.Decoder, e *codec.Encoder) error {
+func (s *replicaServer) serveReplicaRevision(ctx context.Context, d *codec.Decoder, e *codec.Encoder) error {
 	query := getFragmentQuery(d)
 	f, err := s.finishReplicaRequest(d, query.start)
 	if err != nil {
@@ -121,5 +134,5 @@ func (s *Service) serveReplicaRevision(ctx context.Context, d *codec.Decoder, e 
 	if err != nil {
 		return err
 	}
-	return s.encodeFragment(markRead(ctx), e, served, &query, f.bounds)
+	return s.encoder.encodeFragment(markRead(ctx), e, served, &query, f.bounds)
 }

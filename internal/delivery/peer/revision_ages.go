@@ -59,20 +59,20 @@ func (l *revisionLog) getMinAge(key string, revision uint64) time.Duration {
 }
 
 // LoadRevisionAge returns a lower bound of the time since the head of key, which probably starts at start, reached revision.
-func (s *Service) LoadRevisionAge(ctx context.Context, start, key string, revision uint64) (time.Duration, error) {
+func (c *Client) LoadRevisionAge(ctx context.Context, start, key string, revision uint64) (time.Duration, error) {
 	var e codec.Encoder
 	e.PutString(start)
 	e.PutString(key)
 	e.PutUint(revision)
-	d, err := s.CallOwner(ctx, HashHead(start), methodReadRevisionAge, e.Bytes)
+	d, err := c.CallOwner(ctx, HashHead(start), methodReadRevisionAge, e.Bytes)
 	if err != nil {
 		return 0, err
 	}
 	return time.Duration(d.GetInt()), d.FinishDecoding()
 }
 
-func (s *Service) serveRevisionAge(_ context.Context, d *codec.Decoder, e *codec.Encoder) error {
+func (o *Owner) serveRevisionAge(_ context.Context, d *codec.Decoder, e *codec.Encoder) error {
 	_, key, revision := d.GetString(), d.GetString(), d.GetUint()
-	e.PutInt(int64(s.revisions.log.getMinAge(key, revision)))
+	e.PutInt(int64(o.revisions.log.getMinAge(key, revision)))
 	return d.FinishDecoding()
 }

@@ -16,7 +16,7 @@ import (
 
 // Route forwards the requests to a head that another member owns. Only the goroutine of the head's writer calls it.
 type Route struct {
-	service     *Service
+	client      *Client
 	start       string
 	noticeReply func()
 	calls       map[*delivery.Pending]*call
@@ -35,14 +35,14 @@ type call struct {
 }
 
 // NewRoute returns the route to the head at start. It calls noticeReply at the end of each call.
-func (s *Service) NewRoute(start string, noticeReply func()) *Route {
-	return &Route{s, start, noticeReply, map[*delivery.Pending]*call{}, map[*delivery.Pending]struct{}{}}
+func (c *Client) NewRoute(start string, noticeReply func()) *Route {
+	return &Route{c, start, noticeReply, map[*delivery.Pending]*call{}, map[*delivery.Pending]struct{}{}}
 }
 
 // ForwardRequests starts calls for new requests, and finishes those that have a reply. It returns those that this instance
 // has to deliver itself, and does not wait. view may be nil.
 func (r *Route) ForwardRequests(view *delivery.View, requests []*delivery.Pending) (declined []*delivery.Pending) {
-	s := r.service
+	s := r.client
 	owner, hasOwner := s.Mesh.FindOwner(HashHead(r.start))
 	// A PUT that this instance is about to send carries its Resolves. A blocked request would otherwise overtake them.
 	isWriting := owner == s.Mesh.GetSelf() && slices.ContainsFunc(requests, func(p *delivery.Pending) bool { return !p.IsDeferrable || p.IsForwarded })
@@ -95,10 +95,10 @@ func (r *Route) ForwardRequests(view *delivery.View, requests []*delivery.Pendin
 func (r *Route) setWriting(p *delivery.Pending, isWriting bool) {
 	if _, wasWriting := r.writes[p]; isWriting && !wasWriting {
 		r.writes[p] = struct{}{}
-		r.service.Mesh.BeginWrite(HashHead(r.start))
+		r.client.Mesh.BeginWrite(HashHead(r.start))
 	} else if wasWriting && !isWriting {
 		delete(r.writes, p)
-		r.service.Mesh.EndWrite(p.IsFinished && p.Err == nil, time.Since(p.EnqueuedAt))
+		r.client.Mesh.EndWrite(p.IsFinished && p.Err == nil, time.Since(p.EnqueuedAt))
 	}
 }
 
@@ -111,7 +111,7 @@ func (r *Route) ReleaseRequest(p *delivery.Pending) {
 }
 
 func (r *Route) startCall(p *delivery.Pending) *call {
-	s, hasOtherCopy := r.service, p.MayApply() || p.WasSent
+	s, hasOtherCopy := r.client, p.MayApply() || p.WasSent
 	ctx, cancel := p.NewContext(s.Tasks.GetContext())
 	p.AddCopy()
 	forwarded := &forwardedRequest{start: r.start, minRevision: p.MinRevision, isDeferrable: p.IsDeferrable, extent: p.Extent, request: p.Request}

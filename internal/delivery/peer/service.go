@@ -10,19 +10,14 @@ package peer
 
 import (
 	"context"
-	"sync/atomic"
-	"time"
 
 	"github.com/cespare/xxhash/v2"
 	lru "github.com/hashicorp/golang-lru/v2"
 
-	"github.com/nuvola-fleet/ledger/internal/base/instance"
-	"github.com/nuvola-fleet/ledger/internal/base/keyed"
 	"github.com/nuvola-fleet/ledger/internal/delivery"
 	"github.com/nuvola-fleet/ledger/internal/delivery/peer/mailbox"
 	"github.com/nuvola-fleet/ledger/internal/delivery/peer/mesh"
 	"github.com/nuvola-fleet/ledger/internal/delivery/peer/slicing"
-	"github.com/nuvola-fleet/ledger/internal/delivery/turn"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/format/tree"
 	"github.com/nuvola-fleet/ledger/internal/storeio"
@@ -75,66 +70,50 @@ type Host interface {
 	WaitForLayoutChange(ctx context.Context, headHash uint64)
 }
 
-// Service is one instance as a caller and as an owner.
+// Service connects the roles of one instance.
 type Service struct {
-	instance.Services
-	Mesh *mesh.Mesh
-
-	store          *storeio.Client
-	host           Host
-	writers        Writers
-	nodes          Nodes
-	handlers       map[mesh.Method]mesh.Handler
-	revisions      *revisionCache
-	sliceMaps      *sliceMaps
-	followers      *lru.Cache[sliceID, *follower]
-	forwardedLoads forwardedLoads
-	// announcedEdits is by start key. prefetchedNodes has the announced nodes that this instance has requested.
-	announcedEdits  *lru.Cache[string, *announcedEdit]
-	prefetchedNodes *lru.Cache[tree.ObjectID, struct{}]
-	turns           *turn.Table
-	turnWaiterCount atomic.Int64
-	subscriber      *subscriber
-	notifier        notifier
-	waitReads       waitReads
-	mailboxes       *mailbox.Service
-	busyHeads       keyed.Map[busyState]
-	// mailboxUsedAt is the uptime at which this instance last found a mailbox open, or received a call in one.
-	mailboxUsedAt atomic.Int64
-
-	// forwardedAt is the uptime at which the last forwarded request arrived, or 0.
-	forwardedAt atomic.Int64
-	// answeredAt is the uptime at the last reply of another member.
-	answeredAt atomic.Int64
-	// unjoinedCallCount counts the calls before the instance has joined.
-	unjoinedCallCount atomic.Int64
+	*Client
+	Owner      *Owner
+	Publisher  *Publisher
+	SliceMaps  *SliceMaps
+	Notifier   *Notifier
+	Subscriber *Subscriber
+	WaitReads  *WaitReads
+	replicas   *replicaServer
 }
 
 // NewService returns a Service. It takes no part until Start is called.
 func NewService(store *storeio.Client, names storeio.Names, host Host, nodes Nodes) *Service {
-	s := &Service{
-		Services: store.Services, Mesh: mesh.NewMesh(store, names), store: store, host: host, nodes: nodes,
+	endpoint := &Endpoint{
+		Services: store.Services, Mesh: mesh.NewMesh(store, names), store: store, host: host, nodes: nodes, mailboxes: mailbox.NewService(store, names),
 		handlers: map[mesh.Method]mesh.Handler{}, revisions: newRevisionCache(store.Settings.CacheSize / revisionCacheRatio),
-		sliceMaps: newSliceMaps(), forwardedLoads: forwardedLoads{byStart: map[string][]slicing.Load{}},
 	}
-	s.mailboxes = mailbox.NewService(store, names)
+	sliceMaps := newSliceMaps(endpoint)
+	client, encoder := &Client{Endpoint: endpoint, sliceMaps: sliceMaps}, &viewEncoder{Endpoint: endpoint, sliceMaps: sliceMaps}
+	replicas, subscriber := &replicaServer{Endpoint: endpoint, encoder: encoder, sliceMaps: sliceMaps}, newSubscriber(client)
+	s := &Service{
+		Client: client, SliceMaps: sliceMaps, Subscriber: subscriber, replicas: replicas,
+		Owner:     &Owner{Endpoint: endpoint, encoder: encoder, sliceMaps: sliceMaps},
+		Publisher: &Publisher{Endpoint: endpoint, encoder: encoder, sliceMaps: sliceMaps, forwardedLoads: forwardedLoads{byStart: map[string][]slicing.Load{}}},
+		Notifier:  &Notifier{Endpoint: endpoint, encoder: encoder, replicas: replicas, sliceMaps: sliceMaps, slices: map[groupID]*watchedSlice{}},
+		WaitReads: &WaitReads{Endpoint: endpoint, client: client, sliceMaps: sliceMaps, subscriber: subscriber},
+	}
 	// New fails only for a size below 1.
-	s.followers, _ = lru.New[sliceID, *follower](maxFollowerCount)
-	s.announcedEdits, _ = lru.New[string, *announcedEdit](maxAnnouncedCount)
-	s.prefetchedNodes, _ = lru.New[tree.ObjectID, struct{}](maxAnnouncedCount)
-	s.handleHeadMethod(methodReadRevision, "peer.read_revision", s.serveRevision)
-	s.handleHeadMethod(methodReadOwner, "peer.read_head", compressReplies(s.serveOwnerRead))
-	s.HandleMethod(methodReadReplica, "peer.read_replica", compressReplies(s.serveReplicaRead))
-	s.HandleMethod(methodReadReplicaRevision, "peer.read_revision", compressReplies(s.serveReplicaRevision))
-	s.handleHeadMethod(methodFollowSlice, "peer.follow_slice", compressReplies(s.serveSlice))
-	s.handleHeadMethod(methodReportLoads, "peer.report_loads", s.serveLoads)
-	s.HandleMethod(methodPrepareUnit, "peer.prepare_unit", s.servePreparation)
-	s.Mesh.HandleMoves(s.prepareMove)
-	s.HandleMethod(methodAnnounceEdit, "peer.announce_edit", s.serveEdit)
-	s.handleHeadMethod(methodReadRevisionAge, "peer.read_revision_age", s.serveRevisionAge)
-	s.handleHeadMethod(methodSubscribe, "peer.subscribe", s.serveSubscriptions)
-	s.HandleMethod(methodNotify, "peer.notify", s.serveNotification)
-	s.subscriber, s.notifier.slices = newSubscriber(), map[groupID]*watchedSlice{}
+	replicas.followers, _ = lru.New[sliceID, *follower](maxFollowerCount)
+	replicas.prefetchedNodes, _ = lru.New[tree.ObjectID, struct{}](maxAnnouncedCount)
+	s.Publisher.announcedEdits, _ = lru.New[string, *announcedEdit](maxAnnouncedCount)
+	s.handleHeadMethod(methodReadRevision, "peer.read_revision", s.Owner.serveRevision)
+	s.handleHeadMethod(methodReadOwner, "peer.read_head", compressReplies(s.Owner.serveOwnerRead))
+	s.HandleMethod(methodReadReplica, "peer.read_replica", compressReplies(s.replicas.serveReplicaRead))
+	s.HandleMethod(methodReadReplicaRevision, "peer.read_revision", compressReplies(s.replicas.serveReplicaRevision))
+	s.handleHeadMethod(methodFollowSlice, "peer.follow_slice", compressReplies(s.Publisher.serveSlice))
+	s.handleHeadMethod(methodReportLoads, "peer.report_loads", s.Publisher.serveLoads)
+	s.HandleMethod(methodPrepareUnit, "peer.prepare_unit", s.replicas.servePreparation)
+	s.Mesh.HandleMoves(s.replicas.prepareMove)
+	s.HandleMethod(methodAnnounceEdit, "peer.announce_edit", s.Publisher.serveEdit)
+	s.handleHeadMethod(methodReadRevisionAge, "peer.read_revision_age", s.Owner.serveRevisionAge)
+	s.handleHeadMethod(methodSubscribe, "peer.subscribe", s.Notifier.serveSubscriptions)
+	s.HandleMethod(methodNotify, "peer.notify", s.Subscriber.serveNotification)
 	return s
 }
 
@@ -145,13 +124,3 @@ func (s *Service) Start() {
 
 // HashHead returns the hash that selects the owner of the head that starts at start.
 func HashHead(start string) uint64 { return xxhash.Sum64String(start) }
-
-// IsActingOwner reports whether this instance owns the head at start, and other members reach it.
-// While it reaches none, they may be cut off from each other too, and then use its inboxes.
-func (s *Service) IsActingOwner(start string) bool {
-	const idleTimeout = 2 * time.Second
-	owner, found := s.Mesh.FindOwner(HashHead(start))
-	// Until its first call, a new owner would otherwise post its own requests to the inboxes of its predecessor.
-	forwardedAt := max(time.Duration(s.forwardedAt.Load()), s.Mesh.GetHandoverTime())
-	return found && owner == s.Mesh.GetSelf() && forwardedAt != 0 && (s.store.GetUptime()-forwardedAt < idleTimeout || s.Mesh.IsIsolated())
-}

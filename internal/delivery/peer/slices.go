@@ -24,11 +24,15 @@ const (
 	maxSampledHeadCount = 256
 )
 
-// sliceMaps has the latest known slicing.Map of each head. The owner plans it. Each read carries the
+// SliceMaps has the latest known slicing.Map of each head. The owner plans it. Each read carries the
 // version that its sender has, and the reply carries a later map. Replicas pass it to a new owner.
-type sliceMaps struct {
-	mutex   sync.Mutex
-	byStart *simplelru.LRU[string, knownMap]
+type SliceMaps struct {
+	*Endpoint
+
+	// byStart has each knownMap. mutex guards changes to it, and storeOrder, which evicts the map that was stored longest ago.
+	byStart    sync.Map
+	mutex      sync.Mutex
+	storeOrder *simplelru.LRU[string, struct{}]
 	// sampledHeads has the heads whose reads this instance has counted as their owner.
 	sampledHeads *lru.Cache[string, *sampledHead]
 	// startedCount counts this instance's notifications, and its answered reads that suit a replica. The load of a head has no refused reads either.
@@ -50,38 +54,41 @@ type sampledHead struct {
 	startedCount uint64
 }
 
-func newSliceMaps() *sliceMaps {
-	m := &sliceMaps{}
+func newSliceMaps(endpoint *Endpoint) *SliceMaps {
+	m := &SliceMaps{Endpoint: endpoint}
 	// Both fail only for a size below 1.
-	m.byStart, _ = simplelru.NewLRU[string, knownMap](maxSlicedHeadCount, nil)
+	m.storeOrder, _ = simplelru.NewLRU(maxSlicedHeadCount, func(start string, _ struct{}) { m.byStart.Delete(start) })
 	m.sampledHeads, _ = lru.New[string, *sampledHead](maxSampledHeadCount)
 	return m
 }
 
-func (m *sliceMaps) getMap(start string) slicing.Map { return m.getKnownMap(start).Map }
+func (m *SliceMaps) getMap(start string) slicing.Map { return m.getKnownMap(start).Map }
 
-func (m *sliceMaps) getKnownMap(start string) knownMap {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	known, _ := m.byStart.Get(start)
+func (m *SliceMaps) getKnownMap(start string) knownMap {
+	stored, _ := m.byStart.Load(start)
+	known, _ := stored.(knownMap)
 	return known
 }
 
 // StoreSliceMap ignores next unless it is later than the known map of the head at start.
-func (s *Service) StoreSliceMap(start string, next slicing.Map) {
-	m := s.sliceMaps
+func (m *SliceMaps) StoreSliceMap(start string, next slicing.Map) {
+	if next.Version == 0 {
+		return // Most replies have no later map.
+	}
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	if known, _ := m.byStart.Get(start); next.Version > known.Version {
+	if known := m.getKnownMap(start); next.Version > known.Version {
 		if len(known.Slices) > 0 && len(next.Slices) > 0 && !next.GetKeys().ContainsRange(known.GetKeys()) {
 			known.beforeSplit = known.Slices
 		}
-		m.byStart.Add(strings.Clone(start), knownMap{next, known.beforeSplit})
+		start = strings.Clone(start)
+		m.byStart.Store(start, knownMap{next, known.beforeSplit})
+		m.storeOrder.Add(start, struct{}{})
 	}
 }
 
 // putLaterMap appends the map of the head at start if the receiver, which has knownVersion, lacks it. Otherwise it appends the zero Map.
-func (m *sliceMaps) putLaterMap(e *codec.Encoder, start string, knownVersion uint64) {
+func (m *SliceMaps) putLaterMap(e *codec.Encoder, start string, knownVersion uint64) {
 	known := m.getMap(start)
 	if known.Version <= knownVersion {
 		known = slicing.Map{}
@@ -90,54 +97,54 @@ func (m *sliceMaps) putLaterMap(e *codec.Encoder, start string, knownVersion uin
 }
 
 // GetSliceMap returns the slices to which this instance sends the reads of the head at start.
-func (s *Service) GetSliceMap(start string) slicing.Map {
-	if s.Mesh.IsIsolated() {
+func (m *SliceMaps) GetSliceMap(start string) slicing.Map {
+	if m.Mesh.IsIsolated() {
 		return slicing.Map{} // A replica has no mailbox.
 	}
-	return s.sliceMaps.getMap(start)
+	return m.getMap(start)
 }
 
 // recordLoad counts load of a head that this instance owns. It plans the slices when that is due.
-func (s *Service) recordLoad(owned *head.Slice, load slicing.Load) {
+func (m *SliceMaps) recordLoad(owned *head.Slice, load slicing.Load) {
 	start := owned.Keys.Start
-	if s.Mesh.IsIsolated() {
-		s.sliceMaps.sampledHeads.Remove(start) // The reads return with the network, and then need the same replicas.
+	if m.Mesh.IsIsolated() {
+		m.sampledHeads.Remove(start) // The reads return with the network, and then need the same replicas.
 		return
 	}
-	sampled, found := s.sliceMaps.sampledHeads.Get(start)
+	sampled, found := m.sampledHeads.Get(start)
 	if !found {
-		sampled = &sampledHead{plannedAt: time.Now(), startedCount: s.sliceMaps.startedCount.Load()}
-		s.sliceMaps.sampledHeads.Add(strings.Clone(start), sampled)
+		sampled = &sampledHead{plannedAt: time.Now(), startedCount: m.startedCount.Load()}
+		m.sampledHeads.Add(strings.Clone(start), sampled)
 	}
 	sampled.mutex.Lock()
 	defer sampled.mutex.Unlock()
 	sampled.planner.RecordLoad(load)
 	elapsed := time.Since(sampled.plannedAt)
-	if elapsed < s.Settings.SlicePlanInterval && sampled.keys == owned.Keys || !owned.IsActive() || !s.ownsHead(start) {
+	if elapsed < m.Settings.SlicePlanInterval && sampled.keys == owned.Keys || !owned.IsActive() || !m.ownsHead(start) {
 		return
 	}
-	current := s.sliceMaps.getMap(start)
-	next := slicing.FitSlices(s.listInheritedSlices(current, owned), owned.Keys, s.Mesh.GenerateUnitID)
-	if sampled.keys = owned.Keys.CloneBounds(); elapsed >= s.Settings.SlicePlanInterval {
-		startedCount := s.sliceMaps.startedCount.Load()
+	current := m.getMap(start)
+	next := slicing.FitSlices(m.listInheritedSlices(current, owned), owned.Keys, m.Mesh.GenerateUnitID)
+	if sampled.keys = owned.Keys.CloneBounds(); elapsed >= m.Settings.SlicePlanInterval {
+		startedCount := m.startedCount.Load()
 		next = sampled.planner.PlanSlices(next, owned.Keys, elapsed, slicing.Limits{
-			MinRate: s.Settings.MinReplicaReadRate, MemberRate: float64(startedCount-sampled.startedCount) / elapsed.Seconds(), MemberCount: s.Mesh.GetWorkerCount(),
-			IsOverloaded: s.Overload.HasMetOverload(),
-			CacheCount:   float64(owned.Summaries[tree.SectionLive].ByteCount) / float64(max(s.Settings.CacheSize/2, 1)),
-		}, s.Mesh.GenerateUnitID)
+			MinRate: m.Settings.MinReplicaReadRate, MemberRate: float64(startedCount-sampled.startedCount) / elapsed.Seconds(), MemberCount: m.Mesh.GetWorkerCount(),
+			IsOverloaded: m.Overload.HasMetOverload(),
+			CacheCount:   float64(owned.Summaries[tree.SectionLive].ByteCount) / float64(max(m.Settings.CacheSize/2, 1)),
+		}, m.Mesh.GenerateUnitID)
 		sampled.plannedAt, sampled.startedCount = time.Now(), startedCount
 	}
-	if planned := current.ReplaceSlices(next, s.Settings.GetRandom(), s.Mesh.GenerateUnitID); planned.Version != current.Version {
-		s.Telemetry.CountEvent(telemetry.ReplicaSlicesChanged)
-		s.StoreSliceMap(start, planned)
+	if planned := current.ReplaceSlices(next, m.Settings.GetRandom(), m.Mesh.GenerateUnitID); planned.Version != current.Version {
+		m.Telemetry.CountEvent(telemetry.ReplicaSlicesChanged)
+		m.StoreSliceMap(start, planned)
 	}
 }
 
 // listInheritedSlices returns the slices of current, and those of the head that owned was split from or has absorbed.
-func (s *Service) listInheritedSlices(current slicing.Map, owned *head.Slice) []slicing.Slice {
+func (m *SliceMaps) listInheritedSlices(current slicing.Map, owned *head.Slice) []slicing.Slice {
 	switch {
 	case current.Version == 0:
-		parent := s.sliceMaps.getKnownMap(owned.Parent)
+		parent := m.getKnownMap(owned.Parent)
 		if parent.FindSlice(tree.SectionLive, owned.Keys, false) == nil {
 			parent.Slices = parent.beforeSplit
 		}
@@ -145,12 +152,12 @@ func (s *Service) listInheritedSlices(current slicing.Map, owned *head.Slice) []
 			return slice.Keys.Start < owned.Keys.Start // Its replicas stay with the lower head.
 		})
 	case len(current.Slices) > 0 && !current.GetKeys().ContainsRange(owned.Keys):
-		return slices.Concat(current.Slices, s.sliceMaps.getMap(current.GetKeys().End).Slices)
+		return slices.Concat(current.Slices, m.getMap(current.GetKeys().End).Slices)
 	}
 	return current.Slices
 }
 
-func (s *Service) ownsHead(start string) bool {
-	owner, found := s.Mesh.FindOwner(HashHead(start))
-	return found && owner == s.Mesh.GetSelf()
+func (p *Endpoint) ownsHead(start string) bool {
+	owner, found := p.Mesh.FindOwner(HashHead(start))
+	return found && owner == p.Mesh.GetSelf()
 }

@@ -50,19 +50,19 @@ func getForwardedRequest(d *codec.Decoder) *forwardedRequest {
 	return f
 }
 
-func (s *Service) forwardRequest(ctx context.Context, f *forwardedRequest) (result delivery.Result, err error) {
-	if f.isDeferrable && s.needsMailbox(f.start) {
-		return s.postResolve(ctx, f)
+func (c *Client) forwardRequest(ctx context.Context, f *forwardedRequest) (result delivery.Result, err error) {
+	if f.isDeferrable && c.needsMailbox(f.start) {
+		return c.postResolve(ctx, f)
 	}
 	sentAt := time.Now()
-	d, err := s.CallOwner(ctx, HashHead(f.start), methodSubmitRequest, encodeForwardedRequest(f))
+	d, err := c.CallOwner(ctx, HashHead(f.start), methodSubmitRequest, encodeForwardedRequest(f))
 	if err != nil {
 		return result, err
 	}
 	result.Outcome, result.WasNeeded = head.GetOutcome(d), d.GetBool()
-	if result.View, err = s.decodeView(d, f.start, sentAt); errors.Is(err, ErrViewTooLarge) {
+	if result.View, err = c.decodeView(d, f.start, sentAt); errors.Is(err, ErrViewTooLarge) {
 		// If the head has been split or frozen since the owner's revision, the next route handles the request.
-		view, loadErr := s.host.LoadStoredView(ctx, f.start, s.host.RequireFresh())
+		view, loadErr := c.host.LoadStoredView(ctx, f.start, c.host.RequireFresh())
 		if loadErr == nil && view.IsActive() && view.Keys.ContainsKey(f.request.RoutingKey) && view.Head.FindOutcome(f.request).Code == head.CodeDone {
 			result.View, err = view, nil
 		}
@@ -70,20 +70,20 @@ func (s *Service) forwardRequest(ctx context.Context, f *forwardedRequest) (resu
 	return result, err
 }
 
-func (s *Service) serveRequest(ctx context.Context, d *codec.Decoder, e *codec.Encoder) error {
+func (o *Owner) serveRequest(ctx context.Context, d *codec.Decoder, e *codec.Encoder) error {
 	f := getForwardedRequest(d)
 	if err := d.FinishDecoding(); err != nil {
 		return err
 	}
-	view, err := s.host.LoadStoredView(ctx, f.start, delivery.Freshness{})
+	view, err := o.host.LoadStoredView(ctx, f.start, delivery.Freshness{})
 	if err == nil && view.Revision < f.minRevision {
-		view, err = s.host.LoadStoredView(ctx, f.start, s.host.RequireFresh())
+		view, err = o.host.LoadStoredView(ctx, f.start, o.host.RequireFresh())
 	}
 	if err != nil {
 		return err
 	}
-	s.noticeServedView(view)
-	result, err := s.applyRequest(ctx, view, f)
+	o.noticeServedView(view)
+	result, err := o.applyRequest(ctx, view, f)
 	if err != nil {
 		return err
 	}
@@ -99,15 +99,15 @@ func (s *Service) serveRequest(ctx context.Context, d *codec.Decoder, e *codec.E
 	}
 	head.PutOutcome(e, result.Outcome)
 	e.PutBool(result.WasNeeded)
-	if s.omitsView(f, result) {
+	if o.omitsView(f, result) {
 		return nil
 	}
-	return s.encodeView(ctx, e, result.View, f.extent)
+	return o.encoder.encodeView(ctx, e, result.View, f.extent)
 }
 
 // omitsView reports whether the reply to f ends before its view, as with isViewTooLarge. Each of an instance's
 // concurrent reads may advance a clock or raise a fence, and would receive all intents or the complete head.
-func (s *Service) omitsView(f *forwardedRequest, result delivery.Result) bool {
+func (o *Owner) omitsView(f *forwardedRequest, result delivery.Result) bool {
 	if result.Code != head.CodeDone || f.request.Kind != head.KindAdvanceClock && f.request.Kind != head.KindRaiseFence {
 		return false
 	}
@@ -115,32 +115,32 @@ func (s *Service) omitsView(f *forwardedRequest, result delivery.Result) bool {
 	if f.extent != nil {
 		return isViewTooLarge(h, f.extent)
 	}
-	return isViewTooLarge(h, &head.Extent{}) || head.GetEntriesSize(h.Live)+head.GetEntriesSize(h.History) > s.Settings.MaxHeadSize
+	return isViewTooLarge(h, &head.Extent{}) || head.GetEntriesSize(h.Live)+head.GetEntriesSize(h.History) > o.Settings.MaxHeadSize
 }
 
-func (s *Service) applyRequest(ctx context.Context, view *delivery.View, f *forwardedRequest) (delivery.Result, error) {
+func (o *Owner) applyRequest(ctx context.Context, view *delivery.View, f *forwardedRequest) (delivery.Result, error) {
 	if f.isDeferrable {
 		result := delivery.Result{Outcome: view.Head.FindOutcome(f.request), View: view}
 		if result.Code == head.CodeNotApplied {
-			s.writers.DeferResolve(view, f.request)
+			o.writers.DeferResolve(view, f.request)
 			result.Code = head.CodeDone
 		}
 		return result, nil
 	}
-	s.Telemetry.CountEvent(telemetry.OwnerRequest)
-	s.forwardedAt.Store(int64(s.store.GetUptime()))
+	o.Telemetry.CountEvent(telemetry.OwnerRequest)
+	o.forwardedAt.Store(int64(o.store.GetUptime()))
 	p := delivery.NewPending(f.request)
 	p.IsForwarded = true
 	p.AddCopy()
 	p.Deadline, _ = ctx.Deadline()
 	p.Priority = overload.GetPriority(ctx)
-	if s.writers.EnqueueRequest(view, p); f.extent != nil && f.extent.Count > 0 && !background.IsClosed(p.Done) {
-		s.prefetchReply(ctx, s.revisions.retainStoredView(view), f.extent)
+	if o.writers.EnqueueRequest(view, p); f.extent != nil && f.extent.Count > 0 && !background.IsClosed(p.Done) {
+		o.prefetchReply(ctx, o.revisions.retainStoredView(view), f.extent)
 	}
 	select {
 	case <-p.Done:
 		if errors.Is(p.Err, objectstore.ErrRejected) {
-			s.Mesh.Resign() // The caller's credentials may still be valid.
+			o.Mesh.Resign() // The caller's credentials may still be valid.
 		}
 		return p.Result, p.Err
 	case <-ctx.Done():
@@ -151,12 +151,12 @@ func (s *Service) applyRequest(ctx context.Context, view *delivery.View, f *forw
 
 // prefetchReply loads the nodes of a reply's extent while its request waits for a PUT. If
 // the cache cannot hold the tree, such searches count as reads, and so can move to replicas.
-func (s *Service) prefetchReply(ctx context.Context, view *servedView, extent *head.Extent) {
-	if len(s.GetSliceMap(view.Keys.Start).Slices) > 0 {
+func (o *Owner) prefetchReply(ctx context.Context, view *servedView, extent *head.Extent) {
+	if len(o.sliceMaps.GetSliceMap(view.Keys.Start).Slices) > 0 {
 		return
 	}
-	if view.GetTreeSize() >= uint64(s.Settings.CacheSize) {
-		s.recordLoad(&view.Slice, slicing.Load{Key: extent.Keys.Start, ReadCount: 1})
+	if view.GetTreeSize() >= uint64(o.Settings.CacheSize) {
+		o.sliceMaps.recordLoad(&view.Slice, slicing.Load{Key: extent.Keys.Start, ReadCount: 1})
 	}
-	s.prefetchExtent(ctx, view, extent, fragmentLimits{})
+	o.encoder.prefetchExtent(ctx, view, extent, fragmentLimits{})
 }

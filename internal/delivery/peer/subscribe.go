@@ -39,8 +39,12 @@ type Subscription struct {
 	Hints chan bool
 }
 
-// subscriber has the subscriptions of an instance. Its mutex guards them and their groups too.
-type subscriber struct {
+// Subscriber has the subscriptions of an instance. Its mutex guards them and their groups too.
+type Subscriber struct {
+	*Endpoint
+	client    *Client
+	sliceMaps *SliceMaps
+
 	mutex  sync.Mutex
 	lastID uint64
 	byKey  map[subscriptionKey]*sharedSubscription
@@ -96,38 +100,39 @@ func (l *listener) sendHint(isNotification bool) {
 	}
 }
 
-func newSubscriber() *subscriber {
-	return &subscriber{
+func newSubscriber(client *Client) *Subscriber {
+	return &Subscriber{
+		Endpoint: client.Endpoint, client: client, sliceMaps: client.sliceMaps,
 		byKey: map[subscriptionKey]*sharedSubscription{}, byID: map[uint64]*sharedSubscription{}, groups: map[groupID]*subscriptionGroup{},
 		waitViews: map[keyrange.Range]waitView{},
 	}
 }
 
 // AddSubscription subscribes to the head that starts at start, until cancel is called.
-func (s *Service) AddSubscription(start string, subscription *Subscription) (cancel func()) {
-	key, b := subscriptionKey{keys: subscription.Read.Keys, maxAge: subscription.MaxAge}, s.subscriber
+func (s *Subscriber) AddSubscription(start string, subscription *Subscription) (cancel func()) {
+	key := subscriptionKey{keys: subscription.Read.Keys, maxAge: subscription.MaxAge}
 	if len(subscription.Fences) > 0 {
 		var e codec.Encoder
 		head.PutCondition(&e, head.Read{}, subscription.Fences)
 		key.encodedFences = string(e.Bytes)
 	}
-	b.mutex.Lock()
-	defer b.mutex.Unlock()
-	shared := b.byKey[key]
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	shared := s.byKey[key]
 	if shared == nil {
-		b.lastID++
-		shared = &sharedSubscription{subscriptionKey: key, start: start, id: b.lastID, fences: subscription.Fences, revision: subscription.Read.Revision, observed: subscription.Read.Observed}
-		s.joinGroupLocked(shared, s.GetSliceMap(start))
-		b.byKey[shared.subscriptionKey], b.byID[shared.id] = shared, shared
+		s.lastID++
+		shared = &sharedSubscription{subscriptionKey: key, start: start, id: s.lastID, fences: subscription.Fences, revision: subscription.Read.Revision, observed: subscription.Read.Observed}
+		s.joinGroupLocked(shared, s.sliceMaps.GetSliceMap(start))
+		s.byKey[shared.subscriptionKey], s.byID[shared.id] = shared, shared
 	}
 	added := &listener{subscription.Hints, subscription.Read.Revision, len(shared.listeners)}
 	if shared.listeners = append(shared.listeners, added); added.revision < shared.revision {
-		b.dropEarlierViewLocked(shared.keys, shared.revision)
+		s.dropEarlierViewLocked(shared.keys, shared.revision)
 		added.sendHint(true)
 	}
 	return func() {
-		b.mutex.Lock()
-		defer b.mutex.Unlock()
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
 		last := len(shared.listeners) - 1
 		shared.listeners[added.index], shared.listeners[last].index = shared.listeners[last], added.index
 		shared.listeners, shared.idleAt = slices.Delete(shared.listeners, last, last+1), time.Now()
@@ -135,18 +140,18 @@ func (s *Service) AddSubscription(start string, subscription *Subscription) (can
 }
 
 // dropEarlierViewLocked keeps a listener that has received a hint from reading again a view before revision.
-func (b *subscriber) dropEarlierViewLocked(keys keyrange.Range, revision uint64) {
-	if view, found := b.waitViews[keys]; found && view.Revision < revision {
-		delete(b.waitViews, keys)
+func (s *Subscriber) dropEarlierViewLocked(keys keyrange.Range, revision uint64) {
+	if view, found := s.waitViews[keys]; found && view.Revision < revision {
+		delete(s.waitViews, keys)
 	}
 }
 
 // endSubscriptionLocked sends a hint to all listeners of shared. A later listener starts another subscription.
-func (b *subscriber) endSubscriptionLocked(shared *sharedSubscription, isNotification bool) {
+func (s *Subscriber) endSubscriptionLocked(shared *sharedSubscription, isNotification bool) {
 	shared.leaveGroup()
-	delete(b.byKey, shared.subscriptionKey)
-	delete(b.byID, shared.id)
-	delete(b.waitViews, shared.keys)
+	delete(s.byKey, shared.subscriptionKey)
+	delete(s.byID, shared.id)
+	delete(s.waitViews, shared.keys)
 	for _, l := range shared.listeners {
 		l.sendHint(isNotification)
 	}
@@ -154,13 +159,13 @@ func (b *subscriber) endSubscriptionLocked(shared *sharedSubscription, isNotific
 
 // FindWaitView returns the partial view of extent that a notification or a wait has recently received, or nil.
 // It returns none with intents, whose commits no subscription reports.
-func (s *Service) FindWaitView(start string, extent *head.Extent) *delivery.View {
+func (s *Subscriber) FindWaitView(start string, extent *head.Extent) *delivery.View {
 	if !isKeyExtent(extent) {
 		return nil
 	}
-	s.subscriber.mutex.Lock()
-	defer s.subscriber.mutex.Unlock()
-	if view, found := s.subscriber.waitViews[extent.Keys]; found && view.Keys.Start == start &&
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if view, found := s.waitViews[extent.Keys]; found && view.Keys.Start == start &&
 		!slices.ContainsFunc(view.Intents, func(in head.Intent) bool { return in.HasWriteIn(extent.Keys) }) {
 		return view.View
 	}
@@ -168,32 +173,32 @@ func (s *Service) FindWaitView(start string, extent *head.Extent) *delivery.View
 }
 
 // storeWaitViews keeps the view that waits have read. If a wait ends at once, its caller usually waits for the next change.
-func (s *Service) storeWaitViews(view *delivery.View, keys []string) {
-	s.subscriber.mutex.Lock()
-	defer s.subscriber.mutex.Unlock()
+func (s *Subscriber) storeWaitViews(view *delivery.View, keys []string) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
 	for _, key := range keys {
-		s.subscriber.storeViewLocked(keyrange.ForKey(key), view)
+		s.storeViewLocked(keyrange.ForKey(key), view)
 	}
 	s.startChecksLocked()
 }
 
-func (b *subscriber) storeViewLocked(keys keyrange.Range, view *delivery.View) {
-	if known, found := b.waitViews[keys]; found && known.Keys.Start == view.Keys.Start {
+func (s *Subscriber) storeViewLocked(keys keyrange.Range, view *delivery.View) {
+	if known, found := s.waitViews[keys]; found && known.Keys.Start == view.Keys.Start {
 		view = delivery.SelectLaterView(known.View, view)
 	}
-	b.waitViews[keys] = waitView{view, time.Now()}
+	s.waitViews[keys] = waitView{view, time.Now()}
 }
 
 // serveNotification delays its reply. That batches the next notification, and lets the woken callers wait
 // again first: the reply's sequence then follows their calls, so the next view ends those without a read.
-func (s *Service) serveNotification(ctx context.Context, d *codec.Decoder, e *codec.Encoder) (err error) {
+func (s *Subscriber) serveNotification(ctx context.Context, d *codec.Decoder, e *codec.Encoder) (err error) {
 	if d, err = codec.DecompressMessage(d); err != nil {
 		return err
 	}
 	start, laterMap, sequence, changes := d.GetString(), slicing.GetMap(d), d.GetUint(), getNotification(d)
 	var view *delivery.View
 	if d.GetBool() {
-		if view, err = s.decodeView(d, start, time.Now()); err != nil {
+		if view, err = s.client.decodeView(d, start, time.Now()); err != nil {
 			return err
 		}
 		view.Sequence = sequence
@@ -202,7 +207,7 @@ func (s *Service) serveNotification(ctx context.Context, d *codec.Decoder, e *co
 		return err
 	}
 	s.sliceMaps.startedCount.Add(1)
-	s.StoreSliceMap(start, laterMap)
+	s.sliceMaps.StoreSliceMap(start, laterMap)
 	s.receiveNotification(changes, view)
 	err = background.SleepUnless(ctx, policy.NotificationInterval, s.Tasks.GetDraining())
 	e.PutUint(s.sliceMaps.getMap(start).Version)
@@ -211,18 +216,17 @@ func (s *Service) serveNotification(ctx context.Context, d *codec.Decoder, e *co
 }
 
 // receiveNotification wakes the listeners that precede changes. view, if it is not nil, has the single keys among those.
-func (s *Service) receiveNotification(changes notification, view *delivery.View) {
-	b := s.subscriber
-	b.mutex.Lock()
-	defer b.mutex.Unlock()
+func (s *Subscriber) receiveNotification(changes notification, view *delivery.View) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
 	for _, id := range changes.changedIDs {
-		shared := b.byID[id]
+		shared := s.byID[id]
 		if shared == nil || changes.revision <= shared.revision {
 			continue
 		}
 		shared.revision, shared.observed = changes.revision, nil
-		if b.dropEarlierViewLocked(shared.keys, changes.revision); view != nil && shared.keys.IsSingleKey() {
-			b.storeViewLocked(shared.keys, view)
+		if s.dropEarlierViewLocked(shared.keys, changes.revision); view != nil && shared.keys.IsSingleKey() {
+			s.storeViewLocked(shared.keys, view)
 		}
 		for _, l := range shared.listeners {
 			if l.revision < changes.revision {
@@ -232,9 +236,9 @@ func (s *Service) receiveNotification(changes notification, view *delivery.View)
 	}
 	var ended []*sharedSubscription
 	for _, id := range changes.endedIDs {
-		if shared := b.byID[id]; shared != nil && shared.group != nil {
+		if shared := s.byID[id]; shared != nil && shared.group != nil {
 			shared.leaveGroup()
-			delete(b.waitViews, shared.keys)
+			delete(s.waitViews, shared.keys)
 			ended = append(ended, shared)
 		}
 	}
@@ -245,7 +249,7 @@ func (s *Service) receiveNotification(changes notification, view *delivery.View)
 
 // relocateSubscriptions moves the subscriptions that a split or a merge has ended to their new
 // heads, so that thousands of listeners need not read again. The listeners of all others do.
-func (s *Service) relocateSubscriptions(ctx context.Context, ended []*sharedSubscription) {
+func (s *Subscriber) relocateSubscriptions(ctx context.Context, ended []*sharedSubscription) {
 	ctx, cancel := context.WithTimeout(overload.WithPriority(ctx, overload.PriorityRead), s.store.GetDelay(policy.Timeout(policy.SubscriptionRenewal)))
 	defer cancel()
 	slices.SortFunc(ended, func(first, second *sharedSubscription) int {
@@ -259,13 +263,13 @@ func (s *Service) relocateSubscriptions(ctx context.Context, ended []*sharedSubs
 				err = background.SleepFor(ctx, policy.NotificationInterval)
 			}
 		}
-		s.subscriber.mutex.Lock()
+		s.mutex.Lock()
 		if err == nil && view.Keys.Start != shared.start && view.Keys.ContainsRange(shared.keys) {
 			shared.start = view.Keys.Start
-			s.joinGroupLocked(shared, s.GetSliceMap(shared.start))
+			s.joinGroupLocked(shared, s.sliceMaps.GetSliceMap(shared.start))
 		} else {
-			s.subscriber.endSubscriptionLocked(shared, true)
+			s.endSubscriptionLocked(shared, true)
 		}
-		s.subscriber.mutex.Unlock()
+		s.mutex.Unlock()
 	}
 }

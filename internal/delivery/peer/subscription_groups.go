@@ -56,7 +56,7 @@ func (s *sharedSubscription) leaveGroup() {
 }
 
 // selectGroup returns the group of keys in the head at start. Of a slice's replicas, that is the same for all keys of an instance.
-func (s *Service) selectGroup(start string, keys keyrange.Range, known slicing.Map) groupID {
+func (s *Subscriber) selectGroup(start string, keys keyrange.Range, known slicing.Map) groupID {
 	id := getOwnerGroupID(start)
 	if slice := known.FindSlice(tree.SectionLive, keys, false); slice != nil && slice.Keys.ContainsRange(keys) {
 		id.bounds, id.unit = slice.Keys, slice.SelectUnit(uint64(s.Mesh.GetSelf()))
@@ -65,17 +65,17 @@ func (s *Service) selectGroup(start string, keys keyrange.Range, known slicing.M
 }
 
 // joinGroupLocked moves shared to the group that known selects.
-func (s *Service) joinGroupLocked(shared *sharedSubscription, known slicing.Map) {
+func (s *Subscriber) joinGroupLocked(shared *sharedSubscription, known slicing.Map) {
 	id := s.selectGroup(shared.start, shared.keys, known)
 	if shared.group != nil && shared.group.groupID == id {
 		return
 	}
 	shared.leaveGroup()
-	g := s.subscriber.groups[id]
+	g := s.groups[id]
 	if g == nil {
 		id.start = strings.Clone(id.start)
 		g = &subscriptionGroup{groupID: id, subscriptions: map[uint64]*sharedSubscription{}, mapVersion: known.Version}
-		s.subscriber.groups[id] = g
+		s.groups[id] = g
 	}
 	shared.group, shared.start = g, g.start
 	g.subscriptions[shared.id], g.changedIDs = shared, append(g.changedIDs, shared.id)
@@ -83,7 +83,7 @@ func (s *Service) joinGroupLocked(shared *sharedSubscription, known slicing.Map)
 }
 
 // scheduleUpdateLocked delays the call, so that the waits that one batch of reads has served share it.
-func (s *Service) scheduleUpdateLocked(g *subscriptionGroup) {
+func (s *Subscriber) scheduleUpdateLocked(g *subscriptionGroup) {
 	if s.startChecksLocked(); g.isBusy {
 		return
 	}
@@ -95,40 +95,40 @@ func (s *Service) scheduleUpdateLocked(g *subscriptionGroup) {
 	})
 }
 
-func (s *Service) startChecksLocked() {
-	if !s.subscriber.isChecking {
-		s.subscriber.isChecking = true
+func (s *Subscriber) startChecksLocked() {
+	if !s.isChecking {
+		s.isChecking = true
 		s.Tasks.StartGoroutine(s.checkGroups)
 	}
 }
 
 // checkGroups runs while there are groups or views.
-func (s *Service) checkGroups(ctx context.Context) {
-	for b, isChecking := s.subscriber, true; isChecking && background.SleepFor(ctx, policy.NotificationTimeout) == nil; {
-		b.mutex.Lock()
+func (s *Subscriber) checkGroups(ctx context.Context) {
+	for isChecking := true; isChecking && background.SleepFor(ctx, policy.NotificationTimeout) == nil; {
+		s.mutex.Lock()
 		s.checkGroupsLocked()
-		isChecking = len(b.groups)+len(b.waitViews) > 0
-		b.isChecking = isChecking
-		b.mutex.Unlock()
+		isChecking = len(s.groups)+len(s.waitViews) > 0
+		s.isChecking = isChecking
+		s.mutex.Unlock()
 	}
 }
 
 // checkGroupsLocked drops what is unused, and schedules the calls for renewals and for moved slices.
-func (s *Service) checkGroupsLocked() {
-	b, expiry := s.subscriber, time.Now().Add(-policy.SubscriptionRenewal)
-	maps.DeleteFunc(b.waitViews, func(_ keyrange.Range, view waitView) bool { return view.receivedAt.Before(expiry) })
-	for _, g := range slices.SortedFunc(maps.Values(b.groups), func(first, second *subscriptionGroup) int { return cmp.Compare(first.unit, second.unit) }) {
-		known := s.GetSliceMap(g.start)
+func (s *Subscriber) checkGroupsLocked() {
+	expiry := time.Now().Add(-policy.SubscriptionRenewal)
+	maps.DeleteFunc(s.waitViews, func(_ keyrange.Range, view waitView) bool { return view.receivedAt.Before(expiry) })
+	for _, g := range slices.SortedFunc(maps.Values(s.groups), func(first, second *subscriptionGroup) int { return cmp.Compare(first.unit, second.unit) }) {
+		known := s.sliceMaps.GetSliceMap(g.start)
 		for _, shared := range g.subscriptions {
 			if len(shared.listeners) == 0 && shared.idleAt.Before(expiry) {
-				b.endSubscriptionLocked(shared, false)
+				s.endSubscriptionLocked(shared, false)
 			} else if known.Version != g.mapVersion {
 				s.joinGroupLocked(shared, known)
 			}
 		}
 		g.mapVersion = known.Version
 		if member, _ := s.Mesh.FindOwner(g.unit); len(g.subscriptions) == 0 && !g.isBusy && (len(g.changedIDs) == 0 || g.version == 0) {
-			delete(b.groups, g.groupID)
+			delete(s.groups, g.groupID)
 		} else if member != g.member || len(g.subscriptions) == 0 || !time.Now().Before(g.renewAt) {
 			s.scheduleUpdateLocked(g)
 		}
@@ -136,8 +136,8 @@ func (s *Service) checkGroupsLocked() {
 }
 
 // updateGroup makes one call for g.
-func (s *Service) updateGroup(ctx context.Context, g *subscriptionGroup) {
-	b, method, nextVersion := s.subscriber, methodSubscribe, max(s.Settings.GetRandom(), 1)
+func (s *Subscriber) updateGroup(ctx context.Context, g *subscriptionGroup) {
+	method, nextVersion := methodSubscribe, max(s.Settings.GetRandom(), 1)
 	if g.bounds != (keyrange.Range{}) {
 		method |= relayedMethodFlag // A replica must not relay it to the owner.
 	}
@@ -148,15 +148,15 @@ func (s *Service) updateGroup(ctx context.Context, g *subscriptionGroup) {
 		s.receiveNotification(getNotification(d), nil)
 		unchangedRevision = d.GetUint()
 	}
-	b.mutex.Lock()
-	defer b.mutex.Unlock()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
 	if g.isBusy, g.version = false, nextVersion; !isAccepted {
 		g.version = 0
 	}
 	switch {
 	case err != nil:
 		for _, id := range slices.Sorted(maps.Keys(g.subscriptions)) {
-			b.endSubscriptionLocked(g.subscriptions[id], false)
+			s.endSubscriptionLocked(g.subscriptions[id], false)
 		}
 	case !isAccepted || len(g.changedIDs) > 0:
 		s.scheduleUpdateLocked(g)
@@ -167,14 +167,14 @@ func (s *Service) updateGroup(ctx context.Context, g *subscriptionGroup) {
 	}
 }
 
-func (s *Service) encodeUpdate(g *subscriptionGroup, nextVersion uint64) []byte {
-	s.subscriber.mutex.Lock()
-	defer s.subscriber.mutex.Unlock()
+func (s *Subscriber) encodeUpdate(g *subscriptionGroup, nextVersion uint64) []byte {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
 	if g.version == 0 {
 		g.changedIDs = slices.Sorted(maps.Keys(g.subscriptions))
 	}
 	ids := g.changedIDs[:min(len(g.changedIDs), maxUpdateCount)]
-	renewalInterval := policy.GetRenewalInterval(len(s.subscriber.groups))
+	renewalInterval := policy.GetRenewalInterval(len(s.groups))
 	// The jitter spreads the renewals of many groups that were created at once.
 	g.changedIDs, g.renewAt = g.changedIDs[len(ids):], time.Now().Add(policy.SubscriptionRenewal+s.Settings.AddJitter(renewalInterval-policy.SubscriptionRenewal))
 	g.member, _ = s.Mesh.FindOwner(g.unit)

@@ -1,7 +1,6 @@
 package peer
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -64,7 +63,7 @@ type fragmentLimits struct {
 }
 
 // readFragment returns the beginning of a scan of served, or nil if limits excludes that.
-func (s *Service) readFragment(ctx context.Context, served *servedRevision, section tree.Section, options tree.ScanOptions, limits fragmentLimits) (*tree.Fragment, error) {
+func (v *viewEncoder) readFragment(ctx context.Context, source tree.Source, served *servedRevision, section tree.Section, options tree.ScanOptions, limits fragmentLimits) (*tree.Fragment, error) {
 	buffer, root, bounds := served.Live, served.LiveRoot, limits.bounds
 	if section == tree.SectionHistory {
 		buffer, root, bounds = served.History, served.HistoryRoot, head.GetHistoryRange(bounds)
@@ -73,20 +72,20 @@ func (s *Service) readFragment(ctx context.Context, served *servedRevision, sect
 		return nil, nil
 	}
 	options.Keys = options.Keys.IntersectRange(bounds)
-	return tree.ReadFragment(ctx, s.nodes, buffer, root, options, func(pointer *tree.Pointer) bool {
-		return limits.isCacheOnly && !s.nodes.HasNode(pointer.ID)
+	return tree.ReadFragment(ctx, source, buffer, root, options, func(pointer *tree.Pointer) bool {
+		return limits.isCacheOnly && !v.nodes.HasNode(pointer.ID)
 	})
 }
 
-func (s *Service) encodeFragment(ctx context.Context, e *codec.Encoder, served *servedRevision, query *fragmentQuery, bounds keyrange.Range) error {
-	f, err := s.readFragment(ctx, served, query.section, query.options, fragmentLimits{bounds: bounds})
+func (v *viewEncoder) encodeFragment(ctx context.Context, e *codec.Encoder, served *servedRevision, query *fragmentQuery, bounds keyrange.Range) error {
+	f, err := v.readFragment(ctx, v.nodes, served, query.section, query.options, fragmentLimits{bounds: bounds})
 	if f == nil {
 		return failure.ErrNotInPartialView
 	}
 	if err != nil {
 		return err
 	}
-	return s.putFragmentReply(ctx, e, f)
+	return v.putFragmentReply(ctx, e, f)
 }
 
 func getFragmentsSize(fragments ...*tree.Fragment) (size int) {
@@ -98,28 +97,17 @@ func getFragmentsSize(fragments ...*tree.Fragment) (size int) {
 	return size
 }
 
-func (s *Service) putFragmentReply(ctx context.Context, e *codec.Encoder, f *tree.Fragment) error {
-	err := s.Overload.ReserveReply(ctx, getFragmentsSize(f))
+func (v *viewEncoder) putFragmentReply(ctx context.Context, e *codec.Encoder, f *tree.Fragment) error {
+	err := v.Overload.ReserveReply(ctx, getFragmentsSize(f))
 	if err == nil {
 		tree.PutFragment(e, f)
 	}
 	return err
 }
 
-func (s *Service) serveRevision(ctx context.Context, d *codec.Decoder, e *codec.Encoder) error {
-	query := getFragmentQuery(d)
-	served := s.revisions.findRevision(revisionKey{sliceID{start: query.start}, query.revision})
-	if err := d.FinishDecoding(); err != nil || served == nil {
-		return cmp.Or(err, failure.ErrNotInPartialView)
-	}
-	s.Telemetry.CountEvent(telemetry.OwnerRevisionRead)
-	s.Mesh.RecordRead(HashHead(query.start), HashHead(query.start))
-	return s.encodeFragment(markRead(ctx), e, served, &query, keyrange.Range{})
-}
-
 // remoteTree is one tree, with its buffer, of a revision that other members retain.
 type remoteTree struct {
-	service *Service
+	client *Client
 	// query lacks its options.
 	query fragmentQuery
 	// source has sent the partial view.
@@ -143,7 +131,7 @@ func (t *remoteTree) GetFragment(ctx context.Context, options tree.ScanOptions) 
 }
 
 func (t *remoteTree) fetchFragment(ctx context.Context, options tree.ScanOptions) (*tree.Fragment, error) {
-	s, query := t.service, t.query
+	s, query := t.client, t.query
 	query.options = options
 	var d *codec.Decoder
 	var err error
@@ -170,7 +158,7 @@ func (t *remoteTree) selectTarget(options tree.ScanOptions) replica {
 		t.source.slice == nil && max(options.Window.MinRevision, options.Window.MinTimestamp) > 0 {
 		return t.source
 	}
-	return t.service.selectReplica(t.service.GetSliceMap(t.query.start), t.query.section, options.Keys, options.Reverse)
+	return t.client.selectReplica(t.client.sliceMaps.GetSliceMap(t.query.start), t.query.section, options.Keys, options.Reverse)
 }
 
 // linkSubtrees keeps the caller from loading the nodes that the sender of f has left unread. Only a point read leaves any.

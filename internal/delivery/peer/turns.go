@@ -27,8 +27,8 @@ const (
 // ServeTurns offers turns to the closures of all members. It must precede Start.
 func (s *Service) ServeTurns(turns *turn.Table) {
 	s.turns = turns
-	s.handleHeadMethod(methodAcquireTurn, "peer.acquire_turn", s.serveTurn)
-	s.handleHeadMethod(methodAnnounceWrites, "peer.announce_writes", s.serveAnnouncement)
+	s.handleHeadMethod(methodAcquireTurn, "peer.acquire_turn", s.Owner.serveTurn)
+	s.handleHeadMethod(methodAnnounceWrites, "peer.announce_writes", s.Owner.serveAnnouncement)
 	s.handleHeadMethod(methodReleaseTurn, "peer.release_turn", func(_ context.Context, d *codec.Decoder, e *codec.Encoder) error {
 		_, _ = d.GetString(), d.GetString()
 		turns.ReleaseTurn(head.GetTransactionID(d))
@@ -38,7 +38,7 @@ func (s *Service) ServeTurns(turns *turn.Table) {
 }
 
 // AcquireTurn asks the owner of the head that starts at start for a turn, or returns ErrNoOwner.
-func (s *Service) AcquireTurn(ctx context.Context, start string, request turn.Request) (grant turn.Grant, err error) {
+func (c *Client) AcquireTurn(ctx context.Context, start string, request turn.Request) (grant turn.Grant, err error) {
 	var e codec.Encoder
 	e.PutString(start)
 	codec.PutList(&e, request.RewrittenKeys, (*codec.Encoder).PutString)
@@ -48,21 +48,21 @@ func (s *Service) AcquireTurn(ctx context.Context, start string, request turn.Re
 	e.PutBool(request.OutlastsCommit)
 	putTurnTerms(&e, &request)
 	sentAt := time.Now()
-	d, err := s.CallOwner(ctx, HashHead(start), methodAcquireTurn, e.Bytes)
+	d, err := c.CallOwner(ctx, HashHead(start), methodAcquireTurn, e.Bytes)
 	if err != nil {
 		return grant, err
 	}
 	if !d.GetBool() {
 		// An owner with too many waiters answers at once, and the caller waits here instead.
-		backoff := min(request.WaitTimeout, s.Settings.AddJitter(policy.MaxTurnWait/2)) - time.Since(sentAt)
+		backoff := min(request.WaitTimeout, c.Settings.AddJitter(policy.MaxTurnWait/2)) - time.Since(sentAt)
 		return grant, cmp.Or(d.FinishDecoding(), background.SleepFor(ctx, backoff))
 	}
 	grant.Versions = codec.GetList(d, getVersion)
-	grant.View, err = s.decodeView(d, start, sentAt)
+	grant.View, err = c.decodeView(d, start, sentAt)
 	return grant, err
 }
 
-func (s *Service) serveTurn(ctx context.Context, d *codec.Decoder, e *codec.Encoder) error {
+func (o *Owner) serveTurn(ctx context.Context, d *codec.Decoder, e *codec.Encoder) error {
 	start := d.GetString()
 	request := turn.Request{
 		RewrittenKeys: codec.GetList(d, (*codec.Decoder).GetString), ReadKeys: codec.GetList(d, (*codec.Decoder).GetString),
@@ -71,17 +71,17 @@ func (s *Service) serveTurn(ctx context.Context, d *codec.Decoder, e *codec.Enco
 	if keyCount := len(request.RewrittenKeys) + len(request.ReadKeys); keyCount == 0 || keyCount > policy.MaxTurnKeyCount {
 		d.RecordError("the count of a turn's keys is out of range")
 	}
-	defer s.turnWaiterCount.Add(-1)
-	if !overload.MayWaitForTurn(int(s.turnWaiterCount.Add(1)), s.turns.CountWaiters(&request)) {
+	defer o.turnWaiterCount.Add(-1)
+	if !overload.MayWaitForTurn(int(o.turnWaiterCount.Add(1)), o.turns.CountWaiters(&request)) {
 		e.PutBool(false)
 		return nil
 	}
-	grant, err := s.grantTurn(ctx, d, start, request)
+	grant, err := o.grantTurn(ctx, d, start, request)
 	if e.PutBool(grant.View != nil); grant.View == nil {
 		return err
 	}
 	codec.PutList(e, grant.Versions, putVersion)
-	return s.encodeView(ctx, e, grant.View, &head.Extent{Keys: keyrange.ForKey(request.GetFirstKey())})
+	return o.encoder.encodeView(ctx, e, grant.View, &head.Extent{Keys: keyrange.ForKey(request.GetFirstKey())})
 }
 
 // putTurnTerms appends the last fields of a request.
@@ -94,15 +94,15 @@ func putTurnTerms(e *codec.Encoder, request *turn.Request) {
 }
 
 // grantTurn completes request with what putTurnTerms wrote, and waits for the turn.
-func (s *Service) grantTurn(ctx context.Context, d *codec.Decoder, start string, request turn.Request) (turn.Grant, error) {
+func (o *Owner) grantTurn(ctx context.Context, d *codec.Decoder, start string, request turn.Request) (turn.Grant, error) {
 	request.Transaction, request.Priority = head.GetTransactionID(d), d.GetUint()
-	request.WaitTimeout, request.TurnTimeout = min(time.Duration(d.GetInt()), policy.MaxTurnWait), s.getTurnDuration(d)
+	request.WaitTimeout, request.TurnTimeout = min(time.Duration(d.GetInt()), policy.MaxTurnWait), o.getTurnDuration(d)
 	request.ReadsStored = d.GetBool()
 	if err := d.FinishDecoding(); err != nil {
 		return turn.Grant{}, err
 	}
-	return s.turns.AcquireTurn(ctx, request, func() (*delivery.View, error) {
-		view, err := s.host.LoadStoredView(ctx, start, delivery.Freshness{})
+	return o.turns.AcquireTurn(ctx, request, func() (*delivery.View, error) {
+		view, err := o.host.LoadStoredView(ctx, start, delivery.Freshness{})
 		if err != nil || !view.IsActive() || !view.Keys.ContainsKey(request.GetFirstKey()) {
 			return nil, errors.Join(ErrNoOwner, err)
 		}
@@ -110,8 +110,8 @@ func (s *Service) grantTurn(ctx context.Context, d *codec.Decoder, start string,
 	})
 }
 
-func (s *Service) getTurnDuration(d *codec.Decoder) time.Duration {
-	return min(max(time.Duration(d.GetInt()), 0), s.store.GetDelay(policy.MaxExclusiveDuration))
+func (o *Owner) getTurnDuration(d *codec.Decoder) time.Duration {
+	return min(max(time.Duration(d.GetInt()), 0), o.store.GetDelay(policy.MaxExclusiveDuration))
 }
 
 func putVersion(e *codec.Encoder, version turn.Version) {
@@ -129,35 +129,35 @@ func getVersion(d *codec.Decoder) turn.Version {
 }
 
 // AnnounceWrites is turn.Table.AnnounceWrites at the owner of the head that starts at start.
-func (s *Service) AnnounceWrites(ctx context.Context, start string, announcement turn.Announcement) (isAccepted bool, err error) {
+func (c *Client) AnnounceWrites(ctx context.Context, start string, announcement turn.Announcement) (isAccepted bool, err error) {
 	var e codec.Encoder
 	e.PutString(start)
 	head.PutRequest(&e, announcement.Commit)
 	e.PutInt(int64(announcement.Delay))
-	d, err := s.CallOwner(ctx, HashHead(start), methodAnnounceWrites, e.Bytes)
+	d, err := c.CallOwner(ctx, HashHead(start), methodAnnounceWrites, e.Bytes)
 	if err != nil {
 		return false, err
 	}
 	return d.GetBool(), d.FinishDecoding()
 }
 
-func (s *Service) serveAnnouncement(ctx context.Context, d *codec.Decoder, e *codec.Encoder) error {
-	start, announcement := d.GetString(), turn.Announcement{Commit: head.GetRequest(d), Delay: s.getTurnDuration(d)}
+func (o *Owner) serveAnnouncement(ctx context.Context, d *codec.Decoder, e *codec.Encoder) error {
+	start, announcement := d.GetString(), turn.Announcement{Commit: head.GetRequest(d), Delay: o.getTurnDuration(d)}
 	if err := d.FinishDecoding(); err != nil {
 		return err
 	}
-	view, err := s.host.LoadStoredView(ctx, start, delivery.Freshness{})
+	view, err := o.host.LoadStoredView(ctx, start, delivery.Freshness{})
 	if err == nil {
-		e.PutBool(s.turns.AnnounceWrites(announcement, view))
+		e.PutBool(o.turns.AnnounceWrites(announcement, view))
 	}
 	return err
 }
 
 // ReleaseTurn ends a turn in the background. If the call is lost, the turn times out.
-func (s *Service) ReleaseTurn(start string, transaction tree.TransactionID) {
+func (c *Client) ReleaseTurn(start string, transaction tree.TransactionID) {
 	var e codec.Encoder
 	e.PutString(start)
 	e.PutString("") // Version 0.4 compatibility: its owner skips a second string.
 	head.PutTransactionID(&e, transaction)
-	s.Tasks.StartTask(s.store.GetDelay(policy.MaxExclusiveDuration), func(ctx context.Context) { _, _ = s.CallOwner(ctx, HashHead(start), methodReleaseTurn, e.Bytes) })
+	c.Tasks.StartTask(c.store.GetDelay(policy.MaxExclusiveDuration), func(ctx context.Context) { _, _ = c.CallOwner(ctx, HashHead(start), methodReleaseTurn, e.Bytes) })
 }

@@ -22,59 +22,59 @@ type forwardedLoads struct {
 }
 
 // forwardLoad adds load to the next report to the owner of the head at start.
-func (s *Service) forwardLoad(start string, load slicing.Load) {
-	loads := &s.forwardedLoads
+func (p *Publisher) forwardLoad(start string, load slicing.Load) {
+	loads := &p.forwardedLoads
 	loads.mutex.Lock()
 	defer loads.mutex.Unlock()
 	if loads.byStart[start] = append(loads.byStart[start], load); len(loads.byStart[start]) > 1 {
 		return
 	}
-	s.Tasks.StartGoroutine(func(ctx context.Context) {
-		if background.SleepFor(ctx, s.Settings.SlicePlanInterval/policy.LoadReportCount) != nil {
+	p.Tasks.StartGoroutine(func(ctx context.Context) {
+		if background.SleepFor(ctx, p.Settings.SlicePlanInterval/policy.LoadReportCount) != nil {
 			return
 		}
 		loads.mutex.Lock()
 		due := loads.byStart[start]
 		delete(loads.byStart, start)
 		loads.mutex.Unlock()
-		s.reportLoads(ctx, start, due)
+		p.reportLoads(ctx, start, due)
 	})
 }
 
 // reportLoads also exchanges the slice maps. A lost report only lowers the load of one plan.
-func (s *Service) reportLoads(ctx context.Context, start string, loads []slicing.Load) {
-	ctx, cancel := context.WithTimeout(ctx, s.Settings.SlicePlanInterval)
+func (p *Publisher) reportLoads(ctx context.Context, start string, loads []slicing.Load) {
+	ctx, cancel := context.WithTimeout(ctx, p.Settings.SlicePlanInterval)
 	defer cancel()
 	var e codec.Encoder
 	e.PutString(start)
-	slicing.PutMap(&e, s.sliceMaps.getMap(start))
+	slicing.PutMap(&e, p.sliceMaps.getMap(start))
 	codec.PutList(&e, loads, slicing.PutLoad)
-	if d, err := s.CallOwner(ctx, HashHead(start), methodReportLoads, e.Bytes); err == nil {
-		s.StoreSliceMap(start, slicing.GetMap(d))
+	if d, err := p.CallOwner(ctx, HashHead(start), methodReportLoads, e.Bytes); err == nil {
+		p.sliceMaps.StoreSliceMap(start, slicing.GetMap(d))
 	}
 }
 
-func (s *Service) serveLoads(ctx context.Context, d *codec.Decoder, e *codec.Encoder) error {
+func (p *Publisher) serveLoads(ctx context.Context, d *codec.Decoder, e *codec.Encoder) error {
 	start, known, loads := d.GetString(), slicing.GetMap(d), codec.GetList(d, slicing.GetLoad)
 	if err := d.FinishDecoding(); err != nil {
 		return err
 	}
-	s.StoreSliceMap(start, known)
-	stored, err := s.host.LoadStoredView(markRead(ctx), start, delivery.Freshness{MaxAge: s.Settings.PollInterval})
+	p.sliceMaps.StoreSliceMap(start, known)
+	stored, err := p.host.LoadStoredView(markRead(ctx), start, delivery.Freshness{MaxAge: p.Settings.PollInterval})
 	if err != nil {
 		return err
 	}
-	s.writers.FlushDeferredResolves(stored, stored.Intents) // The validator does not know their statuses, so each reader would look them up.
-	view := s.revisions.retainStoredView(stored)
+	p.writers.FlushDeferredResolves(stored, stored.Intents) // The validator does not know their statuses, so each reader would look them up.
+	view := p.revisions.retainStoredView(stored)
 	for _, load := range loads {
-		s.recordLoad(&view.Slice, load)
+		p.sliceMaps.recordLoad(&view.Slice, load)
 	}
-	s.sliceMaps.putLaterMap(e, start, known.Version)
+	p.sliceMaps.putLaterMap(e, start, known.Version)
 	return nil
 }
 
 // sendEdit passes an announced edit to the validator. If that fails, the replicas load its nodes on demand.
-func (s *Service) sendEdit(validator uint64, start string, edit *announcedEdit) {
+func (p *Publisher) sendEdit(validator uint64, start string, edit *announcedEdit) {
 	var e codec.Encoder
 	e.PutString(start)
 	e.PutUint(edit.treeVersion)
@@ -84,14 +84,14 @@ func (s *Service) sendEdit(validator uint64, start string, edit *announcedEdit) 
 			e.PutRange(pointer.Keys)
 		})
 	}
-	s.Tasks.StartGoroutine(func(ctx context.Context) {
+	p.Tasks.StartGoroutine(func(ctx context.Context) {
 		ctx, cancel := context.WithTimeout(ctx, policy.PrefetchTimeout)
 		defer cancel()
-		_, _ = s.CallOwner(ctx, validator, methodAnnounceEdit, e.Bytes)
+		_, _ = p.CallOwner(ctx, validator, methodAnnounceEdit, e.Bytes)
 	})
 }
 
-func (s *Service) serveEdit(_ context.Context, d *codec.Decoder, e *codec.Encoder) error {
+func (p *Publisher) serveEdit(_ context.Context, d *codec.Decoder, e *codec.Encoder) error {
 	start, edit := d.GetString(), &announcedEdit{treeVersion: d.GetUint()}
 	for section := range edit.pointers {
 		edit.pointers[section] = codec.GetList(d, func(d *codec.Decoder) tree.Pointer { return tree.Pointer{ID: tree.GetNodeID(d), Keys: d.GetRange()} })
@@ -99,7 +99,7 @@ func (s *Service) serveEdit(_ context.Context, d *codec.Decoder, e *codec.Encode
 	if err := d.FinishDecoding(); err != nil {
 		return err
 	}
-	s.announcedEdits.Add(start, edit)
+	p.announcedEdits.Add(start, edit)
 	e.PutBool(true)
 	return nil
 }

@@ -17,6 +17,12 @@ import (
 	"github.com/nuvola-fleet/ledger/objectstore"
 )
 
+// viewEncoder reads extents in the revisions that this instance serves, and encodes them.
+type viewEncoder struct {
+	*Endpoint
+	sliceMaps *SliceMaps
+}
+
 // maxEntryCount bounds the counts that a message asks for.
 const maxEntryCount = 1 << 20
 
@@ -54,9 +60,9 @@ func getKeys(d *codec.Decoder) keyrange.Range {
 }
 
 // encodeView appends the partial view of a head that this instance owns, or all of view if extent is nil.
-func (s *Service) encodeView(ctx context.Context, e *codec.Encoder, view *delivery.View, extent *head.Extent) error {
+func (v *viewEncoder) encodeView(ctx context.Context, e *codec.Encoder, view *delivery.View, extent *head.Extent) error {
 	if extent != nil {
-		return s.encodeOwnedView(ctx, e, s.revisions.retainStoredView(view), extent)
+		return v.encodeOwnedView(ctx, e, v.revisions.retainStoredView(view), extent)
 	}
 	e.PutInt(int64(time.Since(view.RequestedAt)))
 	e.PutBool(false)
@@ -65,39 +71,39 @@ func (s *Service) encodeView(ctx context.Context, e *codec.Encoder, view *delive
 	return nil
 }
 
-func (s *Service) encodeOwnedView(ctx context.Context, e *codec.Encoder, view *servedView, extent *head.Extent) error {
-	hasReplicas := extent.Count > 0 && len(s.GetSliceMap(view.Keys.Start).Slices) > 0
-	return s.encodePartialView(ctx, e, view, extent, fragmentLimits{isCacheOnly: hasReplicas})
+func (v *viewEncoder) encodeOwnedView(ctx context.Context, e *codec.Encoder, view *servedView, extent *head.Extent) error {
+	hasReplicas := extent.Count > 0 && len(v.sliceMaps.GetSliceMap(view.Keys.Start).Slices) > 0
+	return v.encodePartialView(ctx, e, view, extent, fragmentLimits{isCacheOnly: hasReplicas})
 }
 
-func (s *Service) encodePartialView(ctx context.Context, e *codec.Encoder, view *servedView, extent *head.Extent, limits fragmentLimits) error {
-	fragments, err := s.readFragments(ctx, view.servedRevision, extent, limits)
+func (v *viewEncoder) encodePartialView(ctx context.Context, e *codec.Encoder, view *servedView, extent *head.Extent, limits fragmentLimits) error {
+	fragments, err := v.readFragments(ctx, view.servedRevision, extent, limits)
 	if err == nil {
-		err = s.Overload.ReserveReply(ctx, fragments.getSize())
+		err = v.Overload.ReserveReply(ctx, fragments.getSize())
 	}
 	if err != nil {
 		return err
 	}
-	s.encodeViewHeader(e, view, extent)
+	v.encodeViewHeader(e, view, extent)
 	putFragments(e, fragments)
 	return nil
 }
 
 // encodeViewHeader appends the part of a partial view that precedes its fragments.
-func (s *Service) encodeViewHeader(e *codec.Encoder, view *servedView, extent *head.Extent) {
+func (v *viewEncoder) encodeViewHeader(e *codec.Encoder, view *servedView, extent *head.Extent) {
 	e.PutInt(int64(time.Since(view.requestedAt)))
 	e.PutBool(true)
 	part := view.MakePartialView(extent)
 	head.PutPartialView(e, part)
-	e.PutBool(s.turns.HasRecentConflict(extent.Keys.Start))
-	codec.PutList(e, s.listFinalStatuses(view, part.Intents), head.PutStatus)
+	e.PutBool(v.turns.HasRecentConflict(extent.Keys.Start))
+	codec.PutList(e, v.listFinalStatuses(view, part.Intents), head.PutStatus)
 	head.PutSummaries(e, view.Summaries)
 }
 
 // listFinalStatuses returns the statuses in the owner's deferred Resolves of intents.
-func (s *Service) listFinalStatuses(view *servedView, intents []head.Intent) (statuses []head.Status) {
+func (v *viewEncoder) listFinalStatuses(view *servedView, intents []head.Intent) (statuses []head.Status) {
 	if view.stored != nil {
-		return s.writers.FlushDeferredResolves(view.stored, intents)
+		return v.writers.FlushDeferredResolves(view.stored, intents)
 	}
 	for index := range intents {
 		if found := slices.IndexFunc(view.finalStatuses, func(status head.Status) bool { return status.Attempt == intents[index].Attempt }); found >= 0 {
@@ -119,17 +125,23 @@ func putFragments(e *codec.Encoder, fragments viewFragments) {
 	codec.PutList(e, fragments.history, tree.PutFragment)
 }
 
-func (s *Service) readFragments(ctx context.Context, served *servedRevision, extent *head.Extent, limits fragmentLimits) (viewFragments, error) {
+func (v *viewEncoder) readFragments(ctx context.Context, served *servedRevision, extent *head.Extent, limits fragmentLimits) (viewFragments, error) {
 	scans, liveCount := listScans(served.Keys, extent)
 	fragments := make([]*tree.Fragment, len(scans))
-	err := background.RunParallel(ctx, len(scans), func(ctx context.Context, index int) (err error) {
+	readScan := func(ctx context.Context, source tree.Source, index int) (err error) {
 		section := tree.SectionLive
 		if index >= liveCount {
 			section = tree.SectionHistory
 		}
-		fragments[index], err = s.readFragment(ctx, served, section, scans[index], limits)
+		fragments[index], err = v.readFragment(ctx, source, served, section, scans[index], limits)
 		return err
-	})
+	}
+	// Point reads in cached nodes need no goroutine. The caller runs the last scan in any case.
+	cachedCount := 0
+	for cachedCount < len(scans)-1 && scans[cachedCount].IsPointRead() && readScan(ctx, tree.CachedSource{Source: v.nodes}, cachedCount) == nil {
+		cachedCount++
+	}
+	err := background.RunParallel(ctx, len(scans)-cachedCount, func(ctx context.Context, index int) error { return readScan(ctx, v.nodes, cachedCount+index) })
 	isOmitted := func(f *tree.Fragment) bool { return f == nil }
 	return viewFragments{slices.DeleteFunc(fragments[:liveCount], isOmitted), slices.DeleteFunc(fragments[liveCount:], isOmitted)}, err
 }
@@ -154,12 +166,12 @@ func listScans(ownedKeys keyrange.Range, extent *head.Extent) (scans []tree.Scan
 }
 
 // decodeView reads what encodeView wrote, which ends the reply to a call at sentAt. The view has no Sequence.
-func (s *Service) decodeView(d *codec.Decoder, start string, sentAt time.Time) (*delivery.View, error) {
-	return s.decodeSourcedView(d, start, sentAt, replica{})
+func (c *Client) decodeView(d *codec.Decoder, start string, sentAt time.Time) (*delivery.View, error) {
+	return c.decodeSourcedView(d, start, sentAt, replica{})
 }
 
 // decodeSourcedView is decodeView for the reply of source.
-func (s *Service) decodeSourcedView(d *codec.Decoder, start string, sentAt time.Time, source replica) (*delivery.View, error) {
+func (c *Client) decodeSourcedView(d *codec.Decoder, start string, sentAt time.Time, source replica) (*delivery.View, error) {
 	if d.GetRemainingSize() == 0 {
 		return nil, ErrViewTooLarge
 	}
@@ -169,7 +181,7 @@ func (s *Service) decodeSourcedView(d *codec.Decoder, start string, sentAt time.
 		view.Partial = head.GetPartialView(d, start)
 		view.Contents = &view.Partial.Contents
 		view.HasTurns, statuses = d.GetBool(), codec.GetList(d, head.GetStatus)
-		s.decodeRoots(d, view.Partial, source)
+		c.decodeRoots(d, view.Partial, source)
 	} else {
 		view.Head = head.GetHead(d, start)
 		view.Contents, view.ETag = &view.Head.Contents, objectstore.ETag(d.GetString())
@@ -177,14 +189,14 @@ func (s *Service) decodeSourcedView(d *codec.Decoder, start string, sentAt time.
 	if err := d.FinishDecoding(); err != nil {
 		return nil, errors.Join(ErrNoOwner, err)
 	}
-	s.host.NoticeReply(view, statuses)
+	c.host.NoticeReply(view, statuses)
 	return view, nil
 }
 
-func (s *Service) decodeRoots(d *codec.Decoder, part *head.PartialView, source replica) {
+func (c *Client) decodeRoots(d *codec.Decoder, part *head.PartialView, source replica) {
 	summaries := head.GetSummaries(d)
 	for index, root := range [...]*tree.Root{&part.LiveRoot, &part.HistoryRoot} {
-		remote := &remoteTree{s, fragmentQuery{start: part.Keys.Start, revision: part.Revision, section: tree.Section(index)}, source, codec.GetList(d, tree.GetFragment)}
+		remote := &remoteTree{c, fragmentQuery{start: part.Keys.Start, revision: part.Revision, section: tree.Section(index)}, source, codec.GetList(d, tree.GetFragment)}
 		for _, f := range remote.cached {
 			remote.linkSubtrees(f, f.Keys.IsSingleKey())
 		}

@@ -16,9 +16,14 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/policy"
 )
 
-// waitReads batches the reads of single keys that an instance's waits make in one slice. The count of
+// WaitReads batches the reads of single keys that an instance's waits make in one slice. The count of
 // calls is bounded, so a burst of waits or a slow fleet leads to larger batches, and not to more calls.
-type waitReads struct {
+type WaitReads struct {
+	*Endpoint
+	client     *Client
+	sliceMaps  *SliceMaps
+	subscriber *Subscriber
+
 	mutex sync.Mutex
 	// queued has the batches that have not been sent, oldest first. open has those that are not full.
 	queued []*readBatch
@@ -72,18 +77,18 @@ func (*DeferredReadError) Error() string {
 func (*DeferredReadError) Unwrap() error { return failure.ErrRetryable }
 
 // LoadWaitView is LoadPartialView for a wait. With freshness.MayDefer, it may return a DeferredReadError.
-func (s *Service) LoadWaitView(ctx context.Context, start string, freshness delivery.Freshness, extent *head.Extent) (*delivery.View, error) {
+func (r *WaitReads) LoadWaitView(ctx context.Context, start string, freshness delivery.Freshness, extent *head.Extent) (*delivery.View, error) {
 	if !isKeyExtent(extent) || !freshness.MayDefer {
-		if view, err := s.reuseConfirmation(ctx, start, freshness, extent); view != nil || err != nil {
+		if view, err := r.reuseConfirmation(ctx, start, freshness, extent); view != nil || err != nil {
 			return view, err
 		}
 	}
 	if !isKeyExtent(extent) {
-		return s.loadConfirmedView(ctx, start, freshness, extent)
+		return r.loadConfirmedView(ctx, start, freshness, extent)
 	}
-	batch := s.enqueueRead(s.selectGroup(start, extent.Keys, s.GetSliceMap(start)), extent.Keys.Start)
-	defer s.waitReads.blockedCount.Add(-1)
-	if s.waitReads.blockedCount.Add(1) > policy.MaxWaitReadCount && freshness.MayDefer {
+	batch := r.enqueueRead(r.subscriber.selectGroup(start, extent.Keys, r.sliceMaps.GetSliceMap(start)), extent.Keys.Start)
+	defer r.blockedCount.Add(-1)
+	if r.blockedCount.Add(1) > policy.MaxWaitReadCount && freshness.MayDefer {
 		return nil, &DeferredReadError{batch, *extent}
 	}
 	select {
@@ -92,31 +97,31 @@ func (s *Service) LoadWaitView(ctx context.Context, start string, freshness deli
 		return nil, ctx.Err()
 	}
 	if batch.err != nil && !errors.Is(batch.err, ErrNoOwner) {
-		return s.LoadPartialView(ctx, start, freshness, extent) // The timeout of the batch must not end the wait.
+		return r.client.LoadPartialView(ctx, start, freshness, extent) // The timeout of the batch must not end the wait.
 	}
 	return batch.view, batch.err
 }
 
 // loadConfirmedView is LoadPartialView that retains its result for reuseConfirmation.
-func (s *Service) loadConfirmedView(ctx context.Context, start string, freshness delivery.Freshness, extent *head.Extent) (*delivery.View, error) {
-	view, err := s.LoadPartialView(ctx, start, freshness, extent)
-	if views := &s.waitReads.confirmedViews; err == nil && view.IsActive() {
+func (r *WaitReads) loadConfirmedView(ctx context.Context, start string, freshness delivery.Freshness, extent *head.Extent) (*delivery.View, error) {
+	view, err := r.client.LoadPartialView(ctx, start, freshness, extent)
+	if views := &r.confirmedViews; err == nil && view.IsActive() {
 		views.Store(start, view)
-		time.AfterFunc(s.Settings.PollInterval, func() { views.CompareAndDelete(start, view) })
+		time.AfterFunc(r.Settings.PollInterval, func() { views.CompareAndDelete(start, view) })
 	}
 	return view, err
 }
 
 // reuseConfirmation reads extent without a store request, if freshness accepts the view that another wait has read from that head. A burst
 // of waits would otherwise take one store round trip for each policy.MaxWaitRunCount of them. It returns neither a view nor an error if it cannot.
-func (s *Service) reuseConfirmation(ctx context.Context, start string, freshness delivery.Freshness, extent *head.Extent) (*delivery.View, error) {
-	retained, _ := s.waitReads.confirmedViews.Load(start)
+func (r *WaitReads) reuseConfirmation(ctx context.Context, start string, freshness delivery.Freshness, extent *head.Extent) (*delivery.View, error) {
+	retained, _ := r.confirmedViews.Load(start)
 	confirmed, found := retained.(*delivery.View)
 	if !found || !freshness.AcceptsRequest(confirmed.Sequence, confirmed.RequestedAt) {
 		return nil, nil
 	}
 	freshness.Sequence, freshness.MaxAge = 0, 0
-	view, err := s.LoadPartialView(ctx, start, freshness, extent)
+	view, err := r.client.LoadPartialView(ctx, start, freshness, extent)
 	if err != nil || view.Revision < confirmed.Revision { // A replica, or another owner, may be behind.
 		return nil, err
 	}
@@ -136,8 +141,7 @@ func newBatchExtent(keys []string) *head.Extent {
 	return &extent
 }
 
-func (s *Service) enqueueRead(id groupID, key string) *readBatch {
-	r := &s.waitReads
+func (r *WaitReads) enqueueRead(id groupID, key string) *readBatch {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if r.open == nil {
@@ -154,13 +158,13 @@ func (s *Service) enqueueRead(id groupID, key string) *readBatch {
 	if batch.isFull() {
 		delete(r.open, id)
 	}
-	s.startBatchesLocked()
+	r.startBatchesLocked()
 	return batch
 }
 
 // startBatchesLocked sends the oldest batches that are full, or whose group has no outstanding call.
-func (s *Service) startBatchesLocked() {
-	for r := &s.waitReads; r.callCount < policy.MaxWaitReadCount; r.callCount++ {
+func (r *WaitReads) startBatchesLocked() {
+	for ; r.callCount < policy.MaxWaitReadCount; r.callCount++ {
 		index := slices.IndexFunc(r.queued, func(b *readBatch) bool { return b.isFull() || r.outstandingCounts[b.groupID] == 0 })
 		if index < 0 {
 			return
@@ -170,31 +174,31 @@ func (s *Service) startBatchesLocked() {
 			delete(r.open, batch.groupID)
 		}
 		r.outstandingCounts[batch.groupID]++
-		s.Tasks.StartGoroutine(func(ctx context.Context) { s.sendBatch(ctx, batch) })
+		r.Tasks.StartGoroutine(func(ctx context.Context) { r.sendBatch(ctx, batch) })
 	}
 }
 
-func (s *Service) updateWaitReads(change func(r *waitReads)) {
-	s.waitReads.mutex.Lock()
-	defer s.waitReads.mutex.Unlock()
-	change(&s.waitReads)
-	s.startBatchesLocked()
+func (r *WaitReads) updateWaitReads(change func()) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	change()
+	r.startBatchesLocked()
 }
 
 // sendBatch has the priority of a read. With a lower one, a replica that reads keep overloaded would refuse every try.
-func (s *Service) sendBatch(ctx context.Context, batch *readBatch) {
-	ctx, cancel := context.WithTimeout(overload.WithPriority(ctx, overload.PriorityRead), s.store.GetDelay(policy.PeerCallTimeout))
+func (r *WaitReads) sendBatch(ctx context.Context, batch *readBatch) {
+	ctx, cancel := context.WithTimeout(overload.WithPriority(ctx, overload.PriorityRead), r.store.GetDelay(policy.PeerCallTimeout))
 	defer cancel()
-	releaseCall := func() { s.updateWaitReads(func(r *waitReads) { r.callCount-- }) }
-	stallTimer := time.AfterFunc(s.store.GetDelay(policy.Timeout(policy.NotificationTimeout)), releaseCall)
-	freshness := delivery.Freshness{Sequence: s.host.RequireFresh().Sequence, SharesCalls: true}
-	if batch.view, batch.err = s.loadConfirmedView(ctx, batch.start, freshness, newBatchExtent(batch.keys)); batch.err == nil {
-		s.storeWaitViews(batch.view, batch.keys)
+	releaseCall := func() { r.updateWaitReads(func() { r.callCount-- }) }
+	stallTimer := time.AfterFunc(r.store.GetDelay(policy.Timeout(policy.NotificationTimeout)), releaseCall)
+	freshness := delivery.Freshness{Sequence: r.host.RequireFresh().Sequence, SharesCalls: true}
+	if batch.view, batch.err = r.loadConfirmedView(ctx, batch.start, freshness, newBatchExtent(batch.keys)); batch.err == nil {
+		r.subscriber.storeWaitViews(batch.view, batch.keys)
 	}
 	if stallTimer.Stop() {
 		releaseCall()
 	}
-	s.updateWaitReads(func(r *waitReads) {
+	r.updateWaitReads(func() {
 		if r.outstandingCounts[batch.groupID]--; r.outstandingCounts[batch.groupID] == 0 {
 			delete(r.outstandingCounts, batch.groupID)
 		}

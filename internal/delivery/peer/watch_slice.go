@@ -18,8 +18,13 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/policy"
 )
 
-// notifier has the subscriptions that an instance serves as a replica or an owner. Its mutex guards them too.
-type notifier struct {
+// Notifier has the subscriptions that an instance serves as a replica or an owner. Its mutex guards them too.
+type Notifier struct {
+	*Endpoint
+	encoder   *viewEncoder
+	replicas  *replicaServer
+	sliceMaps *SliceMaps
+
 	mutex  sync.Mutex
 	slices map[groupID]*watchedSlice
 }
@@ -85,7 +90,7 @@ func (h *watchedSlice) removeMember(member *memberWatches) {
 	delete(h.members, member.id)
 }
 
-func (s *Service) serveSubscriptions(_ context.Context, d *codec.Decoder, e *codec.Encoder) error {
+func (n *Notifier) serveSubscriptions(_ context.Context, d *codec.Decoder, e *codec.Encoder) error {
 	id := groupID{sliceID{strings.Clone(d.GetString()), getKeys(d).CloneBounds()}, d.GetUint()}
 	member := &memberWatches{id: mesh.MemberID(d.GetUint()), watches: map[uint64]*watch{}, fired: map[uint64]*watch{}}
 	version, nextVersion, sequence, renewalInterval := d.GetUint(), d.GetUint(), d.GetUint(), time.Duration(d.GetInt())
@@ -105,14 +110,14 @@ func (s *Service) serveSubscriptions(_ context.Context, d *codec.Decoder, e *cod
 	if err := d.FinishDecoding(); err != nil {
 		return err
 	}
-	s.notifier.mutex.Lock()
-	defer s.notifier.mutex.Unlock()
-	h := s.notifier.slices[id]
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	h := n.slices[id]
 	if h == nil {
 		h = &watchedSlice{groupID: id, members: map[mesh.MemberID]*memberWatches{}, index: newWatchIndex(), wake: make(chan struct{}, 1)}
-		s.notifier.slices[id] = h
-		s.Tasks.StartGoroutine(func(ctx context.Context) {
-			s.watchSlice(overload.WithPriority(markRead(ctx), overload.PriorityRead), h)
+		n.slices[id] = h
+		n.Tasks.StartGoroutine(func(ctx context.Context) {
+			n.watchSlice(overload.WithPriority(markRead(ctx), overload.PriorityRead), h)
 		})
 	}
 	switch known := h.members[member.id]; {
@@ -125,7 +130,7 @@ func (s *Service) serveSubscriptions(_ context.Context, d *codec.Decoder, e *cod
 		member = known
 	}
 	h.members[member.id], member.version, member.expiresAt = member, nextVersion, time.Now().Add(policy.GetSubscriptionExpiry(renewalInterval))
-	member.mapVersion, member.memberSequence, member.localSequence = mapVersion, sequence, s.host.RequireFresh().Sequence
+	member.mapVersion, member.memberSequence, member.localSequence = mapVersion, sequence, n.host.RequireFresh().Sequence
 	for _, w := range updates {
 		if h.removeWatch(member, w.id); w.member != nil {
 			w.member, w.addedSequence, member.addedSequence = member, member.localSequence, member.localSequence
@@ -147,79 +152,79 @@ func (h *watchedSlice) getNotifiedRevision(member *memberWatches) uint64 {
 }
 
 // NoticeRevision reports that the head at start has a new revision in the cache.
-func (s *Service) NoticeRevision(start string) {
-	s.notifier.mutex.Lock()
-	defer s.notifier.mutex.Unlock()
-	if h := s.notifier.slices[getOwnerGroupID(start)]; h != nil {
+func (n *Notifier) NoticeRevision(start string) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	if h := n.slices[getOwnerGroupID(start)]; h != nil {
 		background.NotifyChannel(h.wake)
 	}
 }
 
 // watchSlice runs while h has members. An owner sees its own PUTs in the cache, and those of others by one GET per
 // PollInterval, or per the lowest maxAge of the watches if that is longer. A replica shares the calls of its reads.
-func (s *Service) watchSlice(ctx context.Context, h *watchedSlice) {
+func (n *Notifier) watchSlice(ctx context.Context, h *watchedSlice) {
 	// All watches but h.added have been compared with compared.
 	var compared head.ChangeBase
 	var reloadAt time.Time
-	for freshness := s.host.RequireFresh(); background.SleepFor(ctx, policy.NotificationInterval) == nil &&
+	for freshness := n.host.RequireFresh(); background.SleepFor(ctx, policy.NotificationInterval) == nil &&
 		background.SleepUnless(ctx, min(time.Until(reloadAt), policy.SubscriptionRenewal), h.wake) == nil; {
-		if reloadAt = time.Now().Add(policy.SubscriptionRenewal); !s.expireMembers(h) {
+		if reloadAt = time.Now().Add(policy.SubscriptionRenewal); !n.expireMembers(h) {
 			return
 		}
-		s.notifier.mutex.Lock()
+		n.mutex.Lock()
 		maxAge, hasWatch := h.index.findMaxAge()
-		added, span, nextFreshness := h.added, h.span, s.host.RequireFresh()
-		h.added, maxAge = nil, max(maxAge, s.Settings.PollInterval)
-		s.notifier.mutex.Unlock()
+		added, span, nextFreshness := h.added, h.span, n.host.RequireFresh()
+		h.added, maxAge = nil, max(maxAge, n.Settings.PollInterval)
+		n.mutex.Unlock()
 		if !hasWatch {
 			compared = head.ChangeBase{}
-			s.notifyMembers(h, nil)
+			n.notifyMembers(h, nil)
 			continue
 		}
-		stepContext, cancel := context.WithTimeout(ctx, s.store.GetDelay(policy.PeerCallTimeout))
-		view, err := s.loadWatchedView(stepContext, h, freshness.Sequence, maxAge)
+		stepContext, cancel := context.WithTimeout(ctx, n.store.GetDelay(policy.PeerCallTimeout))
+		view, err := n.loadWatchedView(stepContext, h, freshness.Sequence, maxAge)
 		switch freshness = nextFreshness; {
 		case errors.Is(err, overload.ErrShed):
-			s.notifier.mutex.Lock()
+			n.mutex.Lock()
 			h.added, reloadAt = append(h.added, added...), time.Time{}
-			s.notifier.mutex.Unlock()
+			n.mutex.Unlock()
 		case err != nil:
-			s.fireWatches(h, 0, nil, s.listCandidates(h, nil, []keyrange.Range{{}})) // The subscribers meet the error themselves.
+			n.fireWatches(h, 0, nil, n.listCandidates(h, nil, []keyrange.Range{{}})) // The subscribers meet the error themselves.
 		default:
-			s.compareWatches(stepContext, h, view, s.listCandidates(h, added, view.ListPossibleChanges(stepContext, s.nodes, span, compared)))
-			s.notifier.mutex.Lock()
+			n.compareWatches(stepContext, h, view, n.listCandidates(h, added, view.ListPossibleChanges(stepContext, n.nodes, span, compared)))
+			n.mutex.Lock()
 			h.comparedSequence, h.comparedRevision = freshness.Sequence, view.Revision
-			s.notifier.mutex.Unlock()
+			n.mutex.Unlock()
 			if compared, reloadAt = view.GetChangeBase(), view.requestedAt.Add(maxAge); h.bounds != (keyrange.Range{}) {
 				reloadAt = time.Time{}
 			}
 		}
 		cancel()
-		s.notifyMembers(h, view)
+		n.notifyMembers(h, view)
 	}
 }
 
 // loadWatchedView returns a view that follows the last round's sequence or, for an owned head, one that is younger than maxAge.
-func (s *Service) loadWatchedView(ctx context.Context, h *watchedSlice, sequence uint64, maxAge time.Duration) (*servedView, error) {
+func (n *Notifier) loadWatchedView(ctx context.Context, h *watchedSlice, sequence uint64, maxAge time.Duration) (*servedView, error) {
 	if h.bounds != (keyrange.Range{}) {
-		return s.getFollower(h.sliceID).loadView(ctx, delivery.Freshness{Sequence: max(sequence, h.neededSequence)}, func(*servedView) {})
+		return n.replicas.getFollower(h.sliceID).loadView(ctx, delivery.Freshness{Sequence: max(sequence, h.neededSequence)}, func(*servedView) {})
 	}
-	stored, err := s.host.LoadStoredView(ctx, h.start, delivery.Freshness{Sequence: h.neededSequence, MaxAge: maxAge})
+	stored, err := n.host.LoadStoredView(ctx, h.start, delivery.Freshness{Sequence: h.neededSequence, MaxAge: maxAge})
 	if err != nil {
 		return nil, err
 	}
-	return s.revisions.retainStoredView(stored), nil
+	return n.revisions.retainStoredView(stored), nil
 }
 
 // listCandidates returns added and the watches that overlap changes.
-func (s *Service) listCandidates(h *watchedSlice, added []*watch, changes []keyrange.Range) []*watch {
-	s.notifier.mutex.Lock()
-	defer s.notifier.mutex.Unlock()
+func (n *Notifier) listCandidates(h *watchedSlice, added []*watch, changes []keyrange.Range) []*watch {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
 	return slices.Concat(added, h.index.selectWatches(changes))
 }
 
 // compareWatches fires those of candidates that view may have changed. Only the goroutine of h uses the revisions of their reads.
-func (s *Service) compareWatches(ctx context.Context, h *watchedSlice, view *servedView, candidates []*watch) {
+func (n *Notifier) compareWatches(ctx context.Context, h *watchedSlice, view *servedView, candidates []*watch) {
 	var changed, ended []*watch
 	for _, w := range candidates {
 		if w.addedSequence < h.comparedSequence {
@@ -228,19 +233,19 @@ func (s *Service) compareWatches(ctx context.Context, h *watchedSlice, view *ser
 		if _, isFenced := view.FindViolatedFence(w.fences); isFenced || !view.IsActive() || !view.Keys.ContainsRange(w.read.Keys) {
 			ended = append(ended, w)
 		} else if w.read.Revision < view.Revision {
-			if view.MayInvalidateRead(ctx, s.nodes, w.read) {
+			if view.MayInvalidateRead(ctx, n.nodes, w.read) {
 				changed = append(changed, w)
 			}
 			w.read.Revision = view.Revision
 		}
 	}
-	s.fireWatches(h, view.Revision, changed, ended)
+	n.fireWatches(h, view.Revision, changed, ended)
 }
 
 // expireMembers drops the members that have not renewed. If none remains, it removes h and returns false.
-func (s *Service) expireMembers(h *watchedSlice) bool {
-	s.notifier.mutex.Lock()
-	defer s.notifier.mutex.Unlock()
+func (n *Notifier) expireMembers(h *watchedSlice) bool {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
 	now := time.Now()
 	for _, member := range h.members {
 		if member.expiresAt.Before(now) {
@@ -248,7 +253,7 @@ func (s *Service) expireMembers(h *watchedSlice) bool {
 		}
 	}
 	if len(h.members) == 0 {
-		delete(s.notifier.slices, h.groupID)
+		delete(n.slices, h.groupID)
 	}
 	return len(h.members) > 0
 }

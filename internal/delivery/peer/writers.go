@@ -27,7 +27,7 @@ type Writers interface {
 // ServeWriters lets all members submit requests and place barriers. It must precede Start.
 func (s *Service) ServeWriters(writers Writers) {
 	s.writers = writers
-	s.handleHeadMethod(methodSubmitRequest, "peer.submit_request", s.serveRequest)
-	s.handleHeadMethod(methodPlaceBarrier, "peer.place_barrier", compressReplies(s.servePlacement))
-	s.handleHeadMethod(methodReleaseBarriers, "peer.release_barriers", compressReplies(s.serveRelease))
+	s.handleHeadMethod(methodSubmitRequest, "peer.submit_request", s.Owner.serveRequest)
+	s.handleHeadMethod(methodPlaceBarrier, "peer.place_barrier", compressReplies(s.Owner.servePlacement))
+	s.handleHeadMethod(methodReleaseBarriers, "peer.release_barriers", compressReplies(s.Owner.serveRelease))
 }

@@ -97,7 +97,7 @@ var libraryMutations = []Mutation{
 		{"internal/format/head/versions.go", `if len(read.Observed) > 0 {`, `if false {`},
 	}},
 	{"turn-waiters-take-all-handlers", scenarios, "TestWaitersForOneKeyLeaveHandlersForOtherKeys", []Edit{
-		{"internal/delivery/peer/turns.go", `s.turns.CountWaiters(&request)) {`, `s.turns.CountWaiters(&request)) && false {`},
+		{"internal/delivery/peer/turns.go", `o.turns.CountWaiters(&request)) {`, `o.turns.CountWaiters(&request)) && false {`},
 	}},
 	{"reject-without-put-inside-batch", scenarios, "TestRejectionThatDependsOnUnstoredWriteIsNotReported", []Edit{
 		{"internal/partition/writer/machine/batch.go", `changed && len(applied) == 0 &&`, `changed &&`},

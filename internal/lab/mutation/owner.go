@@ -36,11 +36,11 @@ var ownerMutations = []Mutation{
 		{"internal/partition/cache/replies.go", ` && previous.view.Keys.ContainsRange(view.Keys)`, ``},
 	}},
 	{"owner-answers-from-cache", scenarios, "TestOwnerConfirmsEachStrongReadWithTheStore", []Edit{
-		{peerPackage + "/read.go", `return s.host.RequireFresh()`, `return delivery.Freshness{MaxAge: time.Second}`},
+		{peerPackage + "/read.go", `return p.host.RequireFresh()`, `return delivery.Freshness{MaxAge: time.Second}`},
 	}},
 	{"owner-uses-sequence-of-caller", scenarios, "TestOwnerConfirmsEachStrongReadWithTheStore", []Edit{
 		{peerPackage + "/read.go", `!= 0, maxAge: freshness.MaxAge,`, `!= 0, maxAge: time.Duration(freshness.Sequence),`},
-		{peerPackage + "/read.go", `return s.host.RequireFresh()`, `return delivery.Freshness{Sequence: uint64(q.maxAge)}`},
+		{peerPackage + "/read.go", `return p.host.RequireFresh()`, `return delivery.Freshness{Sequence: uint64(q.maxAge)}`},
 	}},
 	{"owner-answers-from-earlier-request", scenarios, "TestOwnerAnswersNoReadFromEarlierStoreRequest", []Edit{
 		{"internal/delivery/fetch.go", `state.sent[0].sequence <= sequence`, `sequence > 0`},
@@ -49,7 +49,7 @@ var ownerMutations = []Mutation{
 		{peerPackage + "/read.go", `delivery.Freshness{MaxAge: q.maxAge}`, `delivery.Freshness{}`},
 	}},
 	{"owner-reply-gets-sequence-on-arrival", scenarios, "TestLatePartialViewDoesNotCountAsLaterRead", []Edit{
-		{peerPackage + "/read.go", `= sent.Sequence, sentAt`, `= max(sent.Sequence, s.host.RequireFresh().Sequence), sentAt`},
+		{peerPackage + "/read.go", `= sent.Sequence, sentAt`, `= max(sent.Sequence, c.host.RequireFresh().Sequence), sentAt`},
 	}},
 	{"owner-rejects-without-put", scenarios, "TestDuplicateOfRejectedRequestIsNotApplied", []Edit{
 		{peerPackage + "/submit.go", `p.AddCopy()`, ``},
@@ -91,7 +91,7 @@ var ownerMutations = []Mutation{
 		{partialViewFile, `max(h.FlushedStatusBound, h.LowWatermark)`, `h.FlushedStatusBound`},
 	}},
 	{"owner-partial-view-continues-in-later-revision", scenarios, "TestPartialViewContinuesInItsOwnRevision", []Edit{
-		{peerPackage + "/trees.go", `served := s.revisions.findRevision(revisionKey{sliceID{start: query.start}, query.revision})`, `latest, _ := s.host.LoadStoredView(ctx, query.start, s.getFreshness(&headQuery{})); served := s.revisions.retainStoredView(latest).servedRevision`},
+		{peerPackage + "/owner.go", `served := o.revisions.findRevision(revisionKey{sliceID{start: query.start}, query.revision})`, `latest, _ := o.host.LoadStoredView(ctx, query.start, o.getFreshness(&headQuery{})); served := o.revisions.retainStoredView(latest).servedRevision`},
 	}},
 	{"owner-partial-view-reports-omitted-status-as-pending", "internal/format/head", "TestPartialViewMatchesItsHead", []Edit{
 		{partialViewFile, `if !v.HasStatusOf(attempt) {`, `if false {`},

@@ -53,7 +53,7 @@ var watchMutations = []Mutation{
 		{"internal/read/wait.go", `return w.isAwaited != nil`, `return false`},
 	}},
 	{"wait-shares-earlier-call", scenarios, "TestWaitUsesNoBatchThatWasSentBeforeIt", []Edit{
-		{peerPackage + "/wait_reads.go", `s.storeWaitViews(batch.view, batch.keys)`, `batch.view.Sequence = s.host.RequireFresh().Sequence`},
+		{peerPackage + "/wait_reads.go", `r.subscriber.storeWaitViews(batch.view, batch.keys)`, `batch.view.Sequence = r.host.RequireFresh().Sequence`},
 	}},
 	{"wait-reuses-earlier-confirmation", scenarios, "TestRangeWaitReusesNoConfirmationFromBeforeIt", []Edit{
 		{peerPackage + "/wait_reads.go", ` || !freshness.AcceptsRequest(confirmed.Sequence, confirmed.RequestedAt)`, ``},

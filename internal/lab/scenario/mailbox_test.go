@@ -94,7 +94,7 @@ func TestReadThroughMailboxIsStrong(t *testing.T) {
 	runCutScenario(t, func(f *cutFleet) {
 		f.stopLoops()
 		keys := f.loadHead("a").Keys
-		f.caller.getResolver().Partitions.Peers.StoreSliceMap(keys.Start, slicing.Map{Version: 1, Slices: []slicing.Slice{{Keys: keys, Units: []uint64{1, 2}}}})
+		f.caller.getResolver().Partitions.Peers.SliceMaps.StoreSliceMap(keys.Start, slicing.Map{Version: 1, Slices: []slicing.Slice{{Keys: keys, Units: []uint64{1, 2}}}})
 		f.caller.commitValues("a/value=old")
 		f.owner.commitValues("a/value=new")
 		f.caller.commitTransaction(func(tx *ledger.Tx) error {

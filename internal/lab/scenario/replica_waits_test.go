@@ -279,10 +279,10 @@ func TestInstanceThatOnlyWaitsMovesToNewReplica(t *testing.T) {
 		values := f.caller.followKey("a1")
 		time.Sleep(time.Second)
 		start := c.loadHead("a").Keys.Start
-		known := f.owner.getPeers().GetSliceMap(start)
+		known := f.owner.getPeers().SliceMaps.GetSliceMap(start)
 		moved := slices.Clone(known.Slices)
 		moved[0].Units = moved[1].Units
-		f.owner.getPeers().StoreSliceMap(start, known.ReplaceSlices(moved, 0, nil))
+		f.owner.getPeers().SliceMaps.StoreSliceMap(start, known.ReplaceSlices(moved, 0, nil))
 		for index := range 2 {
 			time.Sleep(2 * time.Second)
 			c.operator.commitValues(fmt.Sprint("a1=", index))
@@ -300,7 +300,7 @@ func TestReadsOfWaitsAddReplicasWithoutCuttingSlice(t *testing.T) {
 			f.members[index%len(f.members)].followKey(fmt.Sprintf("a%03d", index*37%701))
 			time.Sleep(10 * time.Millisecond)
 		}
-		planned := f.members[0].getPeers().GetSliceMap(c.loadHead("a").Keys.Start).Slices
+		planned := f.members[0].getPeers().SliceMaps.GetSliceMap(c.loadHead("a").Keys.Start).Slices
 		if len(planned) != 1 || len(planned[0].Units) < 2 {
 			c.t.Errorf("slices=%v, expected one with several replicas", planned)
 		}

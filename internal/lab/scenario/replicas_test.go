@@ -56,14 +56,14 @@ func (f *replicaFleet) addValidator() {
 // assignSlices gives every member a slice map whose units are placed on lower and upper.
 func (f *replicaFleet) assignSlices(lower, upper *member) {
 	keys, cut := f.loadHead("a").Keys, makeInternalKey("a5")
-	assigned := f.owner.getPeers().GetSliceMap(keys.Start).ReplaceSlices([]slicing.Slice{
+	assigned := f.owner.getPeers().SliceMaps.GetSliceMap(keys.Start).ReplaceSlices([]slicing.Slice{
 		{Keys: keyrange.Range{Start: keys.Start, End: cut}, Units: []uint64{lower.findUnit()}}, {Keys: keyrange.Range{Start: cut, End: keys.End}, Units: []uint64{upper.findUnit()}},
 	}, 0, nil)
 	if f.validator != nil {
 		assigned.Version, assigned.Validator = assigned.Version+1, f.validator.findUnit()
 	}
 	for _, m := range f.members {
-		m.getPeers().StoreSliceMap(keys.Start, assigned)
+		m.getPeers().SliceMaps.StoreSliceMap(keys.Start, assigned)
 	}
 }
 
@@ -223,7 +223,7 @@ func TestSlicesFollowReadsAndSplits(t *testing.T) {
 			}
 		}
 		getSlices := func(key string) []slicing.Slice {
-			return f.members[0].getPeers().GetSliceMap(c.loadHead(key).Keys.Start).Slices
+			return f.members[0].getPeers().SliceMaps.GetSliceMap(c.loadHead(key).Keys.Start).Slices
 		}
 		readFor(5*time.Second, 200*time.Millisecond)
 		requireEqual(c.t, "slices under light load", len(getSlices("a")), 0)

@@ -122,7 +122,7 @@ func (s *simulation) countOwnedStates(h *head.Head) {
 	}
 	ownerCount := 0
 	for _, p := range s.processes {
-		if service := p.getPeerService(); service != nil && service.IsActingOwner(h.Keys.Start) {
+		if service := p.getPeerService(); service != nil && service.Owner.IsActingOwner(h.Keys.Start) {
 			ownerCount++
 		}
 	}

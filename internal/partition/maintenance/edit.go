@@ -115,7 +115,7 @@ func (s *Service) storeNodes(ctx context.Context, view *View, edit *head.Edit, e
 		return nil, err
 	}
 	if s.peers != nil {
-		s.peers.AnnounceNodes(view, nodes)
+		s.peers.Publisher.AnnounceNodes(view, nodes)
 	}
 	return ids, nil
 }

@@ -106,7 +106,7 @@ func (t *Table) WakeQueues() {
 
 // IsActingOwner reports whether peers send this instance their requests to the head at start.
 func (t *Table) IsActingOwner(start string) bool {
-	return t.peers != nil && t.peers.IsActingOwner(start)
+	return t.peers != nil && t.peers.Owner.IsActingOwner(start)
 }
 
 // findWriter returns the writer of the head at start, or nil. It may have stopped.
