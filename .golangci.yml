@@ -118,6 +118,15 @@ linters:
             - pkg: github.com/nuvola-fleet/ledger/internal/read
             - pkg: github.com/nuvola-fleet/ledger/internal/txn
             - pkg: github.com/nuvola-fleet/ledger/internal/engine
+        # A writer's state machine performs no I/O.
+        machine:
+          files: ["**/internal/partition/writer/machine/**", "!$test"]
+          deny:
+            - pkg: github.com/nuvola-fleet/ledger/objectstore
+            - pkg: github.com/nuvola-fleet/ledger/internal/storeio
+            - pkg: github.com/nuvola-fleet/ledger/internal/delivery/peer
+            - pkg: github.com/nuvola-fleet/ledger/internal/delivery/outbox
+            - pkg: github.com/nuvola-fleet/ledger/internal/partition
         conflict:
           files: ["**/internal/conflict/**", "!$test"]
           deny:
