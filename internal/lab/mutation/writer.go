@@ -1,0 +1,22 @@
+package mutation
+
+const writerMachine = "internal/partition/writer/machine"
+
+// writerMutations break a writer's accounting of the copies of a request, and its order of requests.
+var writerMutations = []Mutation{
+	{"timed-out-put-leaves-no-copy", writerMachine, "TestTimedOutPutThatAppliesLateCommitsOnce", []Edit{
+		{writerMachine + "/put.go", `p.AddCopy()`, ``},
+	}},
+	{"unapplied-put-leaves-copy", writerMachine, "TestFailedPutLeavesCopyUnlessItIsUnapplied", []Edit{
+		{writerMachine + "/put.go", `!result.IsUnapplied`, `true`},
+	}},
+	{"deadline-refuses-write-despite-copy", writerMachine, "TestLostRaceNearDeadlineRefusesOnlyWriteWithoutCopy", []Edit{
+		{writerMachine + "/put.go", `if p.MayApply() || `, `if `},
+	}},
+	{"release-trusts-body-that-is-read-back", writerMachine, "TestBodyThatIsReadBackConfirmsNothing", []Edit{
+		{writerMachine + "/put.go", `m.endBatch(result.IsAccepted)`, `m.endBatch(result.IsOwn)`},
+	}},
+	{"idle-writer-drops-deferred-resolves", writerMachine, "TestDeferredResolveIsWrittenAfterMaxResolveDelay", []Edit{
+		{writerMachine + "/machine.go", `kind == waitForWork && len(m.deferred.requests) == 0`, `kind == waitForWork`},
+	}},
+}
