@@ -95,10 +95,6 @@ func newServeCommand() *cobra.Command {
 func serveRequests(command *cobra.Command, listener net.Listener, db *ledger.DB, authenticator *service.Authenticator) (err error) {
 	ctx := command.Context()
 	handler := service.NewService(ctx, db, authenticator, slog.Default())
-	// A read-only database still serves reads, and the first claim after that state repeats the call.
-	if err := handler.FenceLegacySlugs(ctx); err != nil && !errors.Is(err, ledger.ErrReadOnly) {
-		return fmt.Errorf("fence the slugs of earlier releases: %w", err)
-	}
 	go buildNewIndexes(ctx, db)
 	server := &http.Server{
 		Handler:           handler,

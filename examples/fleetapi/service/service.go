@@ -24,7 +24,7 @@ type Service struct {
 	logger        *slog.Logger
 	// shutdown ends the long polls.
 	shutdown context.Context
-	// hasLegacySlugs is nil until FenceLegacySlugs has succeeded.
+	// hasLegacySlugs is nil until a request has read that table.
 	hasLegacySlugs atomic.Pointer[bool]
 }
 

@@ -9,47 +9,32 @@ import (
 	"github.com/nuvola-fleet/ledger/table"
 )
 
-// The first and second release kept the slugs outside the group of their org.
-var (
-	legacySlugs = table.NewTable[string, versionKey]("slugs")
-	// Those releases do not declare this index, so it makes their claims fail. Their error shows its name, and suggests a drop.
-	legacySlugFence = table.NewIndex(legacySlugs, "prevents-duplicate-slugs-do-not-drop", func(_ string, value versionKey) string { return value.Org })
-)
+// legacySlugs has the slugs of versions 0.1 and 0.2, which kept them outside the group of their org. It is only read.
+var legacySlugs = table.NewTable[string, versionKey]("slugs")
 
-// FenceLegacySlugs makes further claims by the first and second release fail. A claim calls it if it has not succeeded yet.
-func (s *Service) FenceLegacySlugs(ctx context.Context) error {
-	if err := legacySlugFence.BuildIndex(ctx, s.db, table.BuildOptions{RefuseOlderWriters: true, RebuildDropped: true}); err != nil {
-		return err
-	}
-	records, err := legacySlugs.LoadRange(ctx, s.db, table.Query{Limit: 1})
-	if err == nil {
+// mayHaveLegacySlugs returns true after an error, so that the caller reads the table itself.
+func (s *Service) mayHaveLegacySlugs(ctx context.Context) bool {
+	if s.hasLegacySlugs.Load() == nil {
+		ctx, cancel := context.WithTimeout(ctx, RequestTimeout)
+		defer cancel()
+		records, err := legacySlugs.LoadRange(ctx, s.db, table.Query{Limit: 1})
+		if err != nil {
+			return true
+		}
 		s.hasLegacySlugs.Store(new(len(records) > 0))
 	}
-	return err
-}
-
-func (s *Service) mayHaveLegacySlugs() bool {
-	hasLegacySlugs := s.hasLegacySlugs.Load()
-	return hasLegacySlugs == nil || *hasLegacySlugs
+	return *s.hasLegacySlugs.Load()
 }
 
 // commitSlugClaim is commitWrite for a request that also gives event.Slug to version. It fails if any release has given that slug to an org.
 func (s *Service) commitSlugClaim(c *call, version versionKey, event auditEvent, run func(*ledger.Tx) error) (response, error) {
-	if s.hasLegacySlugs.Load() == nil {
-		ctx, cancel := context.WithTimeout(c.Context(), RequestTimeout)
-		defer cancel()
-		if err := s.FenceLegacySlugs(ctx); err != nil {
-			s.logger.WarnContext(ctx, "the slugs of earlier releases are not fenced", "error", err)
-			// The transaction still replays a committed request. It writes no new one, whatever the outcome of the fence.
-			run = func(*ledger.Tx) error { return ledger.ErrRetryable }
-		}
-	}
+	mayHaveLegacySlugs := s.mayHaveLegacySlugs(c.Context())
 	return commitWrite(s, c, http.StatusCreated, version, event, func(tx *ledger.Tx) error {
 		if err := run(tx); err != nil {
 			return err
 		}
 		slugs.InsertRecord(tx, slugKey{version.Org, event.Slug}, version)
-		if !s.mayHaveLegacySlugs() {
+		if !mayHaveLegacySlugs {
 			return nil
 		}
 		records, err := legacySlugs.GetRecords(tx, event.Slug)
@@ -62,7 +47,7 @@ func (s *Service) commitSlugClaim(c *call, version versionKey, event auditEvent,
 
 func (s *Service) loadSlug(ctx context.Context, slug string) (versionKey, error) {
 	record, err := slugsByName.LoadRecord(ctx, s.db, slug)
-	if !errors.Is(err, ledger.ErrNotFound) || !s.mayHaveLegacySlugs() {
+	if !errors.Is(err, ledger.ErrNotFound) || !s.mayHaveLegacySlugs(ctx) {
 		return record.Value, err
 	}
 	legacy, err := legacySlugs.LoadRecord(ctx, s.db, slug)

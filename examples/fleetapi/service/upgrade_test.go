@@ -10,7 +10,6 @@ import (
 	"github.com/nuvola-fleet/ledger/admin"
 	"github.com/nuvola-fleet/ledger/examples/fleetapi/service"
 	"github.com/nuvola-fleet/ledger/internal/lab/jobtest"
-	"github.com/nuvola-fleet/ledger/internal/lab/knownbug"
 	"github.com/nuvola-fleet/ledger/table"
 )
 
@@ -27,7 +26,7 @@ type legacySlug struct {
 
 var legacySlugs = table.NewTable[string, legacySlug]("slugs")
 
-// claimLegacySlug claims slug for globex as the second release does.
+// claimLegacySlug claims slug for globex as version 0.2 does.
 func (f *fixture) claimLegacySlug(slug string) error {
 	_, err := f.instances[0].RunTransaction(f.t.Context(), func(tx *ledger.Tx) error {
 		legacySlugs.InsertRecord(tx, slug, legacySlug{"globex"})
@@ -36,65 +35,27 @@ func (f *fixture) claimLegacySlug(slug string) error {
 	return err
 }
 
-func TestSlugsOfSecondReleaseKeepTheirOwner(t *testing.T) {
+func TestSlugsOfVersion02KeepTheirOwner(t *testing.T) {
 	type slugKey struct{ Org, Slug string }
-	thirdReleaseSlugs := table.NewTable[slugKey, legacySlug]("slugs", table.InGroup(table.NewGroup[string]("org")))
-	table.NewUniqueIndex(thirdReleaseSlugs, "name", func(key slugKey, _ legacySlug) string { return key.Slug })
+	groupedSlugs := table.NewTable[slugKey, legacySlug]("slugs", table.InGroup(table.NewGroup[string]("org")))
+	table.NewUniqueIndex(groupedSlugs, "name", func(key slugKey, _ legacySlug) string { return key.Slug })
 	runWithFixture(t, 2, func(t *testing.T, f *fixture) {
 		_, err := f.instances[0].RunTransaction(t.Context(), func(tx *ledger.Tx) error {
-			thirdReleaseSlugs.InsertRecord(tx, slugKey{"acme", "duplicate"}, legacySlug{"acme"})
+			groupedSlugs.InsertRecord(tx, slugKey{"acme", "duplicate"}, legacySlug{"acme"})
 			return nil
 		})
 		requireNoError(t, errors.Join(err, f.claimLegacySlug("duplicate"), f.claimLegacySlug("production")))
 		beforeUpgrade := f.instances[0].GetTimestamp()
 		time.Sleep(time.Second)
-		for _, instance := range f.services {
-			requireNoError(t, instance.FenceLegacySlugs(t.Context()))
-		}
+		fencedSlugs := table.NewTable[string, legacySlug]("slugs") // Version 0.4 has built an index on it.
+		fence := table.NewIndex(fencedSlugs, "prevents-duplicate-slugs-do-not-drop", func(_ string, value legacySlug) string { return value.Org })
+		requireNoError(t, fence.BuildIndex(t.Context(), f.instances[0].DB, table.BuildOptions{RefuseOlderWriters: true}))
 		_, restoreErr := orgGroup.RestoreParent(t.Context(), f.instances[0].DB, "globex", beforeUpgrade, table.RestoreOptions{})
 		_, readErr := legacySlugs.LoadRecord(t.Context(), f.instances[0].DB, "production")
 		requireNoError(t, errors.Join(restoreErr, readErr))
 		f.publishConfig(http.StatusConflict, "production")
 		f.expectStatus(http.StatusOK, f.globex, "GET /v1/orgs/globex/slugs/production", "")
 		f.expectStatus(http.StatusOK, f.acme, "GET /v1/orgs/acme/slugs/duplicate", "")
-		if err := f.claimLegacySlug("staging"); !errors.Is(err, table.ErrSchemaMismatch) {
-			t.Errorf("claim by the second release: err=%v, expected ErrSchemaMismatch", err)
-		}
-	})
-}
-
-// dropSlugFence does what the error of the second release suggests.
-func (f *fixture) dropSlugFence() {
-	db := f.instances[0].DB
-	indexes, err := legacySlugs.ListIndexes(f.t.Context(), db)
-	requireNoError(f.t, err)
-	requireNoError(f.t, legacySlugs.DropIndex(f.t.Context(), db, indexes[0].Name, jobtest.WithNewID()))
-}
-
-func TestUpgradeFencesSlugsAgainAfterRollback(t *testing.T) {
-	runWithFixture(t, 2, func(t *testing.T, f *fixture) {
-		requireNoError(t, f.services[0].FenceLegacySlugs(t.Context()))
-		f.dropSlugFence()
-		requireNoError(t, f.claimLegacySlug("production"))
-		for _, instance := range f.services {
-			requireNoError(t, instance.FenceLegacySlugs(t.Context()))
-		}
-		f.publishConfig(http.StatusConflict, "production")
-		if err := f.claimLegacySlug("staging"); !errors.Is(err, table.ErrSchemaMismatch) {
-			t.Errorf("claim by the second release: err=%v, expected ErrSchemaMismatch", err)
-		}
-	})
-}
-
-func TestSecondReleaseClaimsNoSlugAgainWithoutFence(t *testing.T) {
-	runWithFixture(t, 1, func(t *testing.T, f *fixture) {
-		bug := knownbug.ExpectFailure(t, "rollback-duplicates-slug")
-		requireNoError(t, f.claimLegacySlug("first"))
-		f.publishConfig(http.StatusCreated, "production")
-		f.dropSlugFence()
-		if f.claimLegacySlug("production") == nil {
-			bug.Errorf("the second release has given a slug of acme to globex, expected an error")
-		}
 	})
 }
 
@@ -105,24 +66,17 @@ func TestFirstUseOfReadOnlyDatabase(t *testing.T) {
 				requireNoError(t, f.claimLegacySlug("first"))
 			}
 			requireNoError(t, admin.SetReadOnly(t.Context(), f.instances[0].DB, true))
-			if err := f.services[0].FenceLegacySlugs(t.Context()); !errors.Is(err, ledger.ErrReadOnly) {
-				t.Errorf("FenceLegacySlugs: err=%v, expected ErrReadOnly", err)
-			}
 			f.expectStatus(lookupStatus, f.globex, "GET /v1/orgs/globex/slugs/first", "")
 			f.publishConfig(http.StatusServiceUnavailable, "production")
 			requireNoError(t, admin.SetReadOnly(t.Context(), f.instances[0].DB, false))
 			f.publishConfig(http.StatusCreated, "production")
-			if f.claimLegacySlug("production") == nil {
-				t.Errorf("hasLegacySlugs=%v: the second release has claimed the slug again", hasLegacySlugs)
-			}
 		})
 	}
 }
 
-func TestUnfencedInstanceReplaysCommittedPublish(t *testing.T) {
+func TestReadOnlyDatabaseReplaysCommittedPublish(t *testing.T) {
 	runWithFixture(t, 2, func(t *testing.T, f *fixture) {
 		version := f.publishConfig(http.StatusCreated, "production", "Idempotency-Key: first").Version
-		f.dropSlugFence()
 		requireNoError(t, admin.SetReadOnly(t.Context(), f.instances[0].DB, true))
 		for range f.services {
 			if replayed := f.publishConfig(http.StatusCreated, "production", "Idempotency-Key: first").Version; replayed != version {
