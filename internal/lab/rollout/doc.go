@@ -1,2 +1,2 @@
-// Package rollout tests a fleet in peer mode that rolls from the second release to this one, and back.
+// Package rollout tests a fleet that rolls from version 0.4 to this one, back and forward again, and then finalizes the upgrade.
 package rollout

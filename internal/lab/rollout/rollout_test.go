@@ -1,4 +1,4 @@
-//go:build !race
+//go:build !race && unix
 
 // The instances are other processes, so the race detector would check nothing.
 
@@ -12,6 +12,8 @@ import (
 	"path/filepath"
 	"slices"
 	"strconv"
+	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -23,7 +25,7 @@ import (
 )
 
 const (
-	secondRelease   = "ab1da0b"
+	previousRelease = "94799d98"
 	moduleRoot      = "../../.."
 	applicationPath = "./internal/lab/rollout/application"
 )
@@ -50,14 +52,15 @@ func buildApplication(t *testing.T, root string) string {
 	return path
 }
 
-// extractSecondRelease returns a checkout of that release, with the application of this one.
-func extractSecondRelease(t *testing.T) string {
-	if exec.CommandContext(t.Context(), "git", "cat-file", "-e", secondRelease).Run() != nil {
-		t.Skipf("the git history of this checkout lacks commit %s", secondRelease)
+// extractPreviousRelease returns a checkout of that release, with the application of this one.
+func extractPreviousRelease(t *testing.T) string {
+	if exec.CommandContext(t.Context(), "git", "cat-file", "-e", previousRelease).Run() != nil {
+		t.Skipf("the git history of this checkout lacks commit %s", previousRelease)
 	}
 	root := t.TempDir()
-	runCommand(t, moduleRoot, "git", "archive", "--output", filepath.Join(root, "release.tar"), secondRelease)
+	runCommand(t, moduleRoot, "git", "archive", "--output", filepath.Join(root, "release.tar"), previousRelease)
 	runCommand(t, root, "tar", "-xf", "release.tar")
+	requireNoError(t, os.RemoveAll(filepath.Join(root, applicationPath)))
 	requireNoError(t, os.CopyFS(filepath.Join(root, applicationPath), os.DirFS("application")))
 	return root
 }
@@ -69,19 +72,23 @@ type process struct {
 }
 
 type report struct {
-	CommitCount  int
-	WrittenHeads map[string]bool
+	CommitCount       int
+	WrittenHeads      map[string]bool
+	IsFenced          bool
+	Tokens            []string
+	MaxCommitDuration time.Duration
 }
 
 type fleet struct {
-	t           *testing.T
-	directory   string
-	processes   []*process
-	commitCount int
+	t               *testing.T
+	directory, mode string
+	tokens          []string
+	processes       []*process
+	commitCount     int
 }
 
 func (f *fleet) startProcess(path string) {
-	command := exec.CommandContext(f.t.Context(), path, f.directory)
+	command := exec.CommandContext(f.t.Context(), path, f.directory, f.mode)
 	command.Stderr, command.Env = os.Stderr, append(os.Environ(), "GOMAXPROCS=2")
 	input, err := command.StdinPipe()
 	requireNoError(f.t, err)
@@ -95,7 +102,7 @@ func (f *fleet) startProcess(path string) {
 func (f *fleet) readReport(p *process) (r report) {
 	f.t.Helper()
 	requireNoError(f.t, p.reports.Decode(&r))
-	f.commitCount += r.CommitCount
+	f.commitCount, f.tokens = f.commitCount+r.CommitCount, append(f.tokens, r.Tokens...)
 	return r
 }
 
@@ -114,8 +121,8 @@ func (f *fleet) stopOldestProcess() {
 	requireNoError(f.t, p.command.Wait())
 }
 
-// hasOneWriterPerHead observes the fleet until each process has made several commits.
-func (f *fleet) hasOneWriterPerHead() bool {
+// isStable observes the fleet until each process has made several commits. In peer mode, each head must have one writer.
+func (f *fleet) isStable() bool {
 	const minCommitCount = 10
 	for _, p := range f.processes {
 		f.requestReport(p)
@@ -127,7 +134,7 @@ func (f *fleet) hasOneWriterPerHead() bool {
 			r := f.requestReport(p)
 			commitCounts[index] += r.CommitCount
 			for name := range r.WrittenHeads {
-				if writers[name] != nil && writers[name] != p {
+				if f.mode == "peer" && writers[name] != nil && writers[name] != p {
 					return false
 				}
 				writers[name] = p
@@ -148,10 +155,55 @@ func (f *fleet) waitUntil(description string, isMet func() bool) {
 	f.t.Logf("%s after %v", description, time.Since(startedAt).Round(time.Millisecond))
 }
 
-func TestPeerFleetRollsFromSecondReleaseAndBack(t *testing.T) {
+func TestFleetRollsForwardAndBackAndFinalizes(t *testing.T) {
+	oldPath, newPath := buildApplication(t, extractPreviousRelease(t)), buildApplication(t, moduleRoot)
+	for _, mode := range []string{"peer", "store-only"} {
+		t.Run(mode, func(t *testing.T) { runRollout(t, mode, oldPath, newPath) })
+	}
+}
+
+// finalizeBesideOldProcesses finalizes the upgrade while the oldest process is paused and the next one is running, and then stops both.
+func (f *fleet) finalizeBesideOldProcesses(operator *ledger.DB) {
+	old, paused := f.processes[:2], f.processes[0].command.Process
+	f.processes = f.processes[1:]
+	requireNoError(f.t, paused.Signal(syscall.SIGSTOP))
+	f.waitUntil("the fleet is stable", f.isStable)
+	requireNoError(f.t, admin.FinalizeUpgrade(f.t.Context(), operator))
+	for _, p := range f.processes[1:] {
+		var duration time.Duration
+		firstCount := f.commitCount
+		f.waitUntil("a new process commits", func() bool {
+			duration = max(duration, f.requestReport(p).MaxCommitDuration)
+			return f.commitCount > firstCount+50
+		})
+		f.t.Logf("its slowest commit took %v", duration)
+	}
+	requireNoError(f.t, paused.Signal(syscall.SIGCONT))
+	f.processes = slices.Concat(old, f.processes[1:])
+	for _, p := range old {
+		f.waitUntil("an old process is fenced", func() bool { return f.requestReport(p).IsFenced })
+		expectedCount := f.commitCount
+		time.Sleep(time.Second) // It keeps trying to commit.
+		if f.stopOldestProcess(); f.commitCount != expectedCount {
+			f.t.Errorf("commitCount=%d after the fence, expected %d", f.commitCount, expectedCount)
+		}
+	}
+	resolvedCount := 0
+	for _, token := range f.tokens {
+		_, isCommitted, err := operator.ResolveToken(f.t.Context(), token)
+		if requireNoError(f.t, err); isCommitted {
+			f.commitCount++
+			resolvedCount++
+		}
+	}
+	if resolvedCount > len(old) { // Each had one commit in flight.
+		f.t.Errorf("%d of %d unknown outcomes have committed, expected at most %d", resolvedCount, len(f.tokens), len(old))
+	}
+}
+
+func runRollout(t *testing.T, mode, oldPath, newPath string) {
 	const processCount = 3
-	oldPath, newPath := buildApplication(t, extractSecondRelease(t)), buildApplication(t, moduleRoot)
-	f := &fleet{t: t, directory: t.TempDir()}
+	f := &fleet{t: t, directory: t.TempDir(), mode: mode}
 	store, err := filestore.OpenStore(f.directory)
 	requireNoError(t, err)
 	plan, err := admin.NewLoadPlan([]string{"b", "c", "d", "e", "f"}, 0)
@@ -170,22 +222,34 @@ func TestPeerFleetRollsFromSecondReleaseAndBack(t *testing.T) {
 	replaceProcesses := func(path string) {
 		for range processCount {
 			f.startProcess(path)
-			f.waitUntil("one writer per head", f.hasOneWriterPerHead)
+			f.waitUntil("the fleet is stable", f.isStable)
 			f.stopOldestProcess()
 		}
 	}
 	replaceProcesses(newPath)
-	manager := engine.UnwrapHandle(operator).GetResolver().Partitions
-	stored := mesh.NewStoredAssignment(manager.Store, manager.Directory.Names)
-	// A drain makes the assignment differ from the hash, and exist at any load.
-	f.waitUntil("a member is drained", func() bool {
-		membership, err := admin.InspectMembers(t.Context(), operator)
-		requireNoError(t, err)
-		return admin.DrainMember(t.Context(), operator, membership.Members[0].ID) == nil
-	})
-	requireNoError(t, stored.LoadAssignment(t.Context()))
-	t.Logf("the rollback starts with %d assigned heads", len(stored.Units))
+	if mode == "peer" {
+		manager := engine.UnwrapHandle(operator).GetResolver().Partitions
+		stored := mesh.NewStoredAssignment(manager.Store, manager.Directory.Names)
+		// A drain makes the assignment differ from the hash, and exist at any load.
+		f.waitUntil("a member is drained", func() bool {
+			membership, err := admin.InspectMembers(t.Context(), operator)
+			requireNoError(t, err)
+			return admin.DrainMember(t.Context(), operator, membership.Members[0].ID) == nil
+		})
+		requireNoError(t, stored.LoadAssignment(t.Context()))
+		t.Logf("the rollback starts with %d assigned heads", len(stored.Units))
+	}
 	replaceProcesses(oldPath)
+	f.stopOldestProcess()
+	for range processCount {
+		f.startProcess(newPath)
+	}
+	f.waitUntil("the fleet is stable", f.isStable)
+	f.finalizeBesideOldProcesses(operator)
+	f.waitUntil("the fleet is stable", f.isStable)
+	if output, err := exec.CommandContext(t.Context(), oldPath, f.directory, mode).CombinedOutput(); err == nil || !strings.Contains(string(output), ledger.ErrNewerFormat.Error()) {
+		t.Errorf("the start of version 0.4: err=%v output=%s, expected ErrNewerFormat", err, output)
+	}
 	for range processCount {
 		f.stopOldestProcess()
 	}

@@ -1,7 +1,8 @@
-// Command application is one instance of the rollout test. It uses only the API that the second release has too.
+// Command application is one instance of the rollout test. It uses only the API that version 0.4 has too.
 //
 // It commits, reads and waits until its standard input ends. For each line of input, and
-// at its end, it prints what it has done since the last one. Its argument is the store directory.
+// at its end, it prints what it has done since the last one. Its arguments are the store
+// directory and the mode, "peer" or "store-only". After ErrNewerFormat it keeps trying.
 package main
 
 import (
@@ -37,6 +38,10 @@ type recorder struct {
 	mutex        sync.Mutex
 	CommitCount  int
 	WrittenHeads map[string]bool
+	// IsFenced means that an operation has returned ErrNewerFormat. Tokens has those of its unknown outcomes.
+	IsFenced          bool
+	Tokens            []string
+	MaxCommitDuration time.Duration
 }
 
 func (r *recorder) PutObject(ctx context.Context, name string, body []byte, expected objectstore.ETag) (objectstore.ETag, error) {
@@ -55,7 +60,7 @@ func (r *recorder) updateState(change func()) {
 func (r *recorder) printReport() {
 	r.updateState(func() {
 		exitOnError(json.NewEncoder(os.Stdout).Encode(r))
-		r.CommitCount, r.WrittenHeads = 0, map[string]bool{}
+		r.CommitCount, r.WrittenHeads, r.Tokens, r.MaxCommitDuration = 0, map[string]bool{}, nil, 0
 	})
 }
 
@@ -68,10 +73,14 @@ func exitOnError(err error) {
 func main() {
 	store, err := filestore.OpenStore(os.Args[1])
 	exitOnError(err)
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	exitOnError(err)
+	options := []ledger.Option{ledger.WithOperationTimeout(operationTimeout)}
+	if os.Args[2] == "peer" {
+		listener, err := net.Listen("tcp", "127.0.0.1:0")
+		exitOnError(err)
+		options = append(options, ledger.WithPeers(listener, ""))
+	}
 	r := &recorder{Store: store, WrittenHeads: map[string]bool{}}
-	db, err := ledger.OpenDatabase(context.Background(), r, ledger.WithPeers(listener, ""), ledger.WithOperationTimeout(operationTimeout))
+	db, err := ledger.OpenDatabase(context.Background(), r, options...)
 	exitOnError(err)
 	input, endInput := context.WithCancel(context.Background())
 	go func() {
@@ -81,15 +90,27 @@ func main() {
 		}
 	}()
 	for ; input.Err() == nil; time.Sleep(20 * time.Millisecond) {
-		exitOnError(runOperations(db))
-		r.updateState(func() { r.CommitCount++ })
+		if err := r.runOperations(db); errors.Is(err, ledger.ErrNewerFormat) {
+			r.recordFence(err)
+		} else {
+			exitOnError(err)
+		}
 	}
 	exitOnError(db.Close(context.Background()))
 	r.printReport()
 }
 
+func (r *recorder) recordFence(err error) {
+	r.updateState(func() {
+		r.IsFenced = true
+		if unknown, isUnknown := errors.AsType[*ledger.UnknownOutcomeError](err); isUnknown {
+			r.Tokens = append(r.Tokens, unknown.Token)
+		}
+	})
+}
+
 // runOperations commits one transfer, for which a wait is pending, and checks the sum.
-func runOperations(db *ledger.DB) error {
+func (r *recorder) runOperations(db *ledger.DB) error {
 	ctx, cancel := context.WithTimeout(context.Background(), operationTimeout)
 	defer cancel()
 	key, waited := fmt.Sprint("transfer/", rand.Uint64()), make(chan error, 1)
@@ -102,6 +123,7 @@ func runOperations(db *ledger.DB) error {
 			return true, err
 		})
 	}()
+	startedAt := time.Now()
 	_, err := db.RunTransaction(ctx, func(tx *ledger.Tx) error {
 		indexes := rand.Perm(len(accounts))
 		tx.AddValue(accounts[indexes[0]], 1)
@@ -113,6 +135,9 @@ func runOperations(db *ledger.DB) error {
 	if err != nil {
 		return err
 	}
+	r.updateState(func() {
+		r.CommitCount, r.MaxCommitDuration = r.CommitCount+1, max(r.MaxCommitDuration, time.Since(startedAt))
+	})
 	return errors.Join(<-waited, db.RunReadTransaction(ctx, checkSum))
 }
 
