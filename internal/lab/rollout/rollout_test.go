@@ -204,14 +204,9 @@ func (f *fleet) finalizeBesideOldProcesses(operator *ledger.DB) {
 func runRollout(t *testing.T, mode, oldPath, newPath string) {
 	const processCount = 3
 	f := &fleet{t: t, directory: t.TempDir(), mode: mode}
+	runCommand(t, f.directory, oldPath, f.directory, "create")
 	store, err := filestore.OpenStore(f.directory)
 	requireNoError(t, err)
-	plan, err := admin.NewLoadPlan([]string{"b", "c", "d", "e", "f"}, 0)
-	requireNoError(t, err)
-	for index := range plan.GetPartitionCount() {
-		requireNoError(t, plan.LoadPartition(t.Context(), store, index, slices.Values([]admin.Record{})))
-	}
-	requireNoError(t, plan.CreateDatabase(t.Context(), store))
 	operator, err := ledger.OpenDatabase(t.Context(), store, ledger.WithOperationTimeout(time.Minute))
 	requireNoError(t, err)
 	defer operator.Close(t.Context())

@@ -3,6 +3,7 @@
 // It commits, reads and waits until its standard input ends. For each line of input, and
 // at its end, it prints what it has done since the last one. Its arguments are the store
 // directory and the mode, "peer" or "store-only". After ErrNewerFormat it keeps trying.
+// In the mode "create" it only creates the database, in the format of its release.
 package main
 
 import (
@@ -15,12 +16,14 @@ import (
 	"math/rand/v2"
 	"net"
 	"os"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
 	"time"
 
 	"github.com/nuvola-fleet/ledger"
+	"github.com/nuvola-fleet/ledger/admin"
 	"github.com/nuvola-fleet/ledger/objectstore"
 	"github.com/nuvola-fleet/ledger/objectstore/filestore"
 )
@@ -70,9 +73,23 @@ func exitOnError(err error) {
 	}
 }
 
+// createDatabase gives each account a partition.
+func createDatabase(store objectstore.Store) {
+	plan, err := admin.NewLoadPlan([]string{"b", "c", "d", "e", "f"}, 0)
+	exitOnError(err)
+	for index := range plan.GetPartitionCount() {
+		exitOnError(plan.LoadPartition(context.Background(), store, index, slices.Values([]admin.Record{})))
+	}
+	exitOnError(plan.CreateDatabase(context.Background(), store))
+}
+
 func main() {
 	store, err := filestore.OpenStore(os.Args[1])
 	exitOnError(err)
+	if os.Args[2] == "create" {
+		createDatabase(store)
+		return
+	}
 	options := []ledger.Option{ledger.WithOperationTimeout(operationTimeout)}
 	if os.Args[2] == "peer" {
 		listener, err := net.Listen("tcp", "127.0.0.1:0")
