@@ -27,8 +27,8 @@ type step struct {
 var steps = []step{
 	{2, directory.StagePending, "revoke the exports of format 1", (*upgrade).revokeExports},
 	{3, directory.StageMigrating, "rewrite the registry", (*upgrade).rewriteRegistry},
-	{3, directory.StageMigrating, "rewrite the heads", (*upgrade).rewriteHeads},
 	{3, directory.StageMigrating, "rewrite the roster", (*upgrade).rewriteRoster},
+	{3, directory.StageMigrating, "rewrite the heads", (*upgrade).rewriteHeads},
 	{3, directory.StageMigrating, "rewrite the merged heads", (*upgrade).rewriteMergedHeads},
 	{3, directory.StageMigrating, "resolve the earlier intents", (*upgrade).resolveEarlierIntents},
 	{3, directory.StageActivating, "raise the format fence", (*upgrade).raiseFormatFence},

@@ -5,8 +5,11 @@ import (
 	"context"
 	"errors"
 
+	"github.com/nuvola-fleet/ledger/internal/base/background"
 	"github.com/nuvola-fleet/ledger/internal/base/failure"
+	"github.com/nuvola-fleet/ledger/internal/delivery/peer/mesh"
 	"github.com/nuvola-fleet/ledger/internal/format/codec"
+	"github.com/nuvola-fleet/ledger/internal/policy"
 	"github.com/nuvola-fleet/ledger/internal/registry"
 	"github.com/nuvola-fleet/ledger/internal/storeio"
 	"github.com/nuvola-fleet/ledger/objectstore"
@@ -42,10 +45,20 @@ func (u *upgrade) rewriteRegistry(ctx context.Context) error {
 }
 
 // rewriteRoster keeps the members of earlier releases from joining again after a pause, and from evicting others.
+// Current members stop calling those once they have read the roster, so it gives them the time before any head is rewritten.
 func (u *upgrade) rewriteRoster(ctx context.Context) error {
-	return u.runStep(ctx, func(ctx context.Context) error {
-		return u.upgradeEnvelope(ctx, codec.KindRoster, u.partitions.Directory.Names.GetRosterName())
+	var members []mesh.Member
+	names := u.partitions.Directory.Names
+	err := u.runStep(ctx, func(ctx context.Context) (err error) {
+		if err = u.upgradeEnvelope(ctx, codec.KindRoster, names.GetRosterName()); err == nil {
+			members, err = mesh.ListMembers(ctx, u.partitions.Store, names)
+		}
+		return err
 	})
+	if err != nil || len(members) == 0 {
+		return err
+	}
+	return background.SleepFor(ctx, 2*policy.RosterPollInterval)
 }
 
 func (u *upgrade) upgradeEnvelope(ctx context.Context, kind codec.Kind, name string) error {

@@ -21,21 +21,17 @@ type Table struct {
 	// GetEncoding returns the result of EncodeAssignment, which its callers share.
 	GetEncoding func() []byte
 
-	workers   []MemberID
-	hasLegacy bool
+	workers []MemberID
 }
 
 // NewTable returns the Table of the roster that has ids.
 func NewTable(ids []MemberID, assignment *Assignment) *Table {
 	return &Table{
-		Assignment: assignment, hasLegacy: slices.ContainsFunc(ids, func(id MemberID) bool { return id.IsClient() && id&roleMask != roleClient }),
+		Assignment:  assignment,
 		GetEncoding: sync.OnceValue(func() []byte { return EncodeAssignment(assignment) }),
 		workers:     slices.DeleteFunc(slices.Clone(ids), func(id MemberID) bool { return !id.IsWorker() || assignment.IsDrained(id) }),
 	}
 }
-
-// HasLegacyMembers reports whether any member runs version 0.2.
-func (t *Table) HasLegacyMembers() bool { return t.hasLegacy }
 
 // GetWorkerCount returns the count of members to which units can be assigned.
 func (t *Table) GetWorkerCount() int { return len(t.workers) }

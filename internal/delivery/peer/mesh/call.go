@@ -116,14 +116,14 @@ func (c *Caller) exchangeMessages(ctx context.Context, p *peer, request message)
 
 // prepareMessage encodes outgoing with the state that every message spreads.
 func (c *Caller) prepareMessage(outgoing message) []byte {
-	outgoing.rosterVersion, outgoing.lag, outgoing.flags = c.view.Load().version, c.getLag(), outgoing.flags|flagFollowsAssignment
+	outgoing.rosterVersion, outgoing.lag, outgoing.flags = c.view.Load().version, c.getLag(), outgoing.flags|flagFollowsAssignment|flagReadsFormat3
 	if outgoing.lag >= c.Settings.MaxSchedulingDelay && c.self.ID.IsWorker() {
 		c.fitness.checkCPU()
 	}
 	if !c.isServing() {
 		outgoing.flags |= flagResigned
 	}
-	if table := c.getTable(); c.isDegraded() || table.HasLegacyMembers() && (c.self.ID.IsClient() || table.IsDrained(c.self.ID)) {
+	if c.isDegraded() {
 		outgoing.flags |= flagCPULimited
 	}
 	if c.Tasks.IsDraining() {
@@ -138,6 +138,10 @@ func (c *Caller) receiveMessage(encoded []byte) (message, error) {
 	c.Telemetry.AddCount(telemetry.PeerBytesReceived, len(encoded))
 	incoming, err := decodeMessage(encoded)
 	c.roster.observeVersion(incoming.rosterVersion)
+	// Version 0.4 compatibility: a fenced member would keep its heads, and answer from revisions that it can never reload.
+	if err == nil && incoming.flags&flagReadsFormat3 == 0 && c.view.Load().formatVersion >= 3 {
+		return message{}, errFencedMember
+	}
 	return incoming, err
 }
 

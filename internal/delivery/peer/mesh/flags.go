@@ -2,7 +2,6 @@ package mesh
 
 import (
 	"context"
-	"encoding/binary"
 	"slices"
 	"time"
 
@@ -73,7 +72,7 @@ func (t *peerTable) recordRequest(caller transport.Key, request message) {
 
 // announceState tells the reachable peers that the flags of this instance have changed.
 func (t *peerTable) announceState() {
-	request := message{kind: kindStateChange, payload: binary.BigEndian.AppendUint64(nil, uint64(t.self.ID))}
+	request := message{kind: kindStateChange}
 	ids, timeout := t.view.Load().ids, t.pings.getPingTimeout()+overload.GetLagTime(t.getLag())
 	if t.service.isCPULimited.Load() {
 		ids = t.listSuccessors()

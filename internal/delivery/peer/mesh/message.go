@@ -18,14 +18,14 @@ const (
 	// Requests.
 	kindCall messageKind = iota + 1
 	kindPing
-	// kindStateChange announces new flags. Its payload is the sender's MemberID, which legacy members need.
+	// kindStateChange announces new flags.
 	kindStateChange
 	// Replies.
 	kindSuccess
 	kindFailure
 	kindOverloaded
 	kindRefused
-	// kindControl is a request that legacy members refuse.
+	// kindControl is a request about placement.
 	kindControl
 )
 
@@ -39,10 +39,12 @@ const (
 	flagSpan
 	// flagLeaving means that the sender is closing, so that any member may remove it from the roster.
 	flagLeaving
-	// flagFollowsAssignment means that the sender accepts an assignmentVersion. Legacy members do not.
+	// flagFollowsAssignment means that the sender accepts an assignmentVersion. Version 0.4 compatibility: it replies with one only then.
 	flagFollowsAssignment
 	// flagAssignmentVersion means that an assignmentVersion follows the header. It exists only in the encoding.
 	flagAssignmentVersion
+	// flagReadsFormat3 is set in every message. Version 0.4 compatibility: its messages lack it.
+	flagReadsFormat3
 	// flagClock in a request asks for a clock.Reading. In a reply it means that one precedes the payload. Version 0.4 ignores it.
 	flagClock messageFlags = 1 << 7
 )
@@ -57,7 +59,10 @@ const (
 	lagUnit = 100 * time.Microsecond
 )
 
-var errMalformedMessage = errors.New("malformed peer message")
+var (
+	errMalformedMessage = errors.New("malformed peer message")
+	errFencedMember     = errors.New("the member runs version 0.4, and the upgrade is finalized")
+)
 
 type message struct {
 	// isUnhandled marks the reply to a call that was only relayed, and refused. It is not encoded.
