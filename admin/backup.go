@@ -35,19 +35,20 @@ type BackupReport struct {
 //
 // Any number of processes may call it at once. They share the work, and each returns when the destination has every
 // commit that was acknowledged before its call. After an error or a crash, a new call continues where the others have stopped.
+//
+// A backup of a database in storage format 1 cannot be continued once that has changed, as it does by [FinalizeUpgrade].
 func BackUpDatabase(ctx context.Context, db *ledger.DB, destination objectstore.Store, options BackupOptions) (BackupReport, error) {
-	job := &backupJob{engine: engine.UnwrapHandle(db), options: options}
-	useLogger := func(settings *config.Config) { settings.Logger = job.engine.GetReader().Settings.Logger }
-	err := job.engine.RunUnboundedOperation(ctx, "backup", func(ctx context.Context) error {
-		if err := job.engine.GetReader().Partitions.Directory.Format.RequireWritableFormat(ctx); err != nil {
-			return err
-		}
-		return storeio.UseClient(ctx, destination, []ledger.Option{useLogger}, func(client *storeio.Client) error {
-			job.client = client
-			if err := job.loadPlan(ctx); err != nil {
-				return err
-			}
-			return job.runPasses(ctx)
+	job, e := &backupJob{options: options}, engine.UnwrapHandle(db)
+	useLogger := func(settings *config.Config) { settings.Logger = e.GetReader().Settings.Logger }
+	err := e.RunUnboundedOperation(ctx, "backup", func(ctx context.Context) error {
+		return readSource(ctx, e, false, func(source exportSource) error {
+			return storeio.UseClient(ctx, destination, []ledger.Option{useLogger}, func(client *storeio.Client) error {
+				job.exportSource, job.client = source, client
+				if err := job.loadPlan(ctx); err != nil {
+					return err
+				}
+				return job.runPasses(ctx)
+			})
 		})
 	})
 	return job.report, err
@@ -56,7 +57,7 @@ func BackUpDatabase(ctx context.Context, db *ledger.DB, destination objectstore.
 // backupJob is one call of BackUpDatabase.
 type backupJob struct {
 	backupStore
-	engine  *engine.Engine
+	exportSource
 	options BackupOptions
 	plan    backupPlan
 	report  BackupReport
@@ -76,7 +77,7 @@ func (j *backupJob) loadPlan(ctx context.Context) error {
 	partitions := j.engine.GetReader().Partitions
 	j.plan, err = j.getPlanTask().agreeOnResult(ctx, func(ctx context.Context) (backupPlan, error) {
 		parts, err := planParts(ctx, partitions, j.options.History)
-		return backupPlan{backupVersion, getDatabaseID(partitions), j.options.History, parts}, err
+		return backupPlan{backupVersion, j.databaseID, j.options.History, parts}, err
 	})
 	if err != nil {
 		return err
@@ -84,9 +85,9 @@ func (j *backupJob) loadPlan(ctx context.Context) error {
 	if err := j.plan.checkPlan(); err != nil {
 		return err
 	}
-	if j.plan.DatabaseID != getDatabaseID(partitions) || j.plan.History != j.options.History {
+	if j.plan.DatabaseID != j.databaseID || j.plan.History != j.options.History {
 		return fmt.Errorf("%w: the destination has a backup of database %.40q with history=%t, expected database %q and history=%t; use a new destination",
-			ledger.ErrInvalidArgument, j.plan.DatabaseID, j.plan.History, getDatabaseID(partitions), j.options.History)
+			ledger.ErrInvalidArgument, j.plan.DatabaseID, j.plan.History, j.databaseID, j.options.History)
 	}
 	return nil
 }
@@ -132,6 +133,9 @@ func (j *backupJob) runPasses(ctx context.Context) error {
 
 // requireExportAt refuses to continue the backup from a copy of the bucket that lacks one of its passes.
 func (j *backupJob) requireExportAt(ctx context.Context, timestamp uint64) error {
+	if j.isPrivateCopy { // Its ID shows that it has the state that each pass has read.
+		return recordExport(ctx, j.engine.GetReader().Partitions, timestamp)
+	}
 	timestamps, err := listExports(ctx, j.engine.GetReader().Partitions, timestamp, timestamp)
 	if err == nil && !slices.Contains(timestamps, timestamp) {
 		err = fmt.Errorf("%w: the destination has a backup at timestamp %d, which was not taken from this copy of the database; use a new destination", ledger.ErrInvalidArgument, timestamp)
@@ -148,7 +152,7 @@ func (j *backupJob) startPass(ctx context.Context, passIndex int) (start passSta
 			return start, err
 		}
 	}
-	if start.Header, err = createHeader(ctx, j.engine, ExportOptions{History: j.plan.History, Since: ledger.Timestamp(start.Header.Timestamp)}); err == nil {
+	if start.Header, err = j.createHeader(ctx, ExportOptions{History: j.plan.History, Since: ledger.Timestamp(start.Header.Timestamp)}); err == nil {
 		start.ErasedKeys, err = listErasedKeys(ctx, j.engine, start.Header)
 	}
 	if err == nil {
@@ -178,8 +182,8 @@ func (j *backupJob) exportParts(ctx context.Context, passIndex int, header expor
 	})
 }
 
-// exportPart starts again after a removal among the versions of a key. The second
-// release may write the next pass, and would not replace the truncated history.
+// exportPart starts again after a removal among the versions of a key. Another
+// process may write the next pass, and would not replace the truncated history.
 func (j *backupJob) exportPart(ctx context.Context, pass *exportPass, passIndex, partIndex int) (part exportedPart, err error) {
 	for range maxPassCount {
 		var incompleteKeys []string

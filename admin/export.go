@@ -54,24 +54,25 @@ func ExportRecords(ctx context.Context, db *ledger.DB, output io.Writer, options
 	if options.AsOf != 0 && options.Since > options.AsOf {
 		return report, fmt.Errorf("%w: Since %d is after AsOf %d", ledger.ErrInvalidArgument, options.Since, options.AsOf)
 	}
-	job := &exportJob{engine: engine.UnwrapHandle(db), options: options, progress: newProgressCounter(options.OnProgress, "records exported", 0)}
-	err = job.engine.RunUnboundedOperation(ctx, "export", func(ctx context.Context) error {
-		if err := job.engine.GetReader().Partitions.Directory.Format.RequireWritableFormat(ctx); err != nil {
-			return err
-		}
-		isOvertaken, err := job.writePass(ctx, output)
-		if err != nil || !isOvertaken {
-			return err
-		}
-		// A slow output must not give erasures time to overtake these too.
-		return transfer.SpoolOutput(output, func(file io.Writer) error { return job.writeLaterPasses(ctx, file) })
+	job := &exportJob{options: options, progress: newProgressCounter(options.OnProgress, "records exported", 0)}
+	e := engine.UnwrapHandle(db)
+	err = e.RunUnboundedOperation(ctx, "export", func(ctx context.Context) error {
+		return readSource(ctx, e, options.Since != 0, func(source exportSource) error {
+			job.exportSource = source
+			isOvertaken, err := job.writePass(ctx, output)
+			if err != nil || !isOvertaken {
+				return err
+			}
+			// A slow output must not give erasures time to overtake these too.
+			return transfer.SpoolOutput(output, func(file io.Writer) error { return job.writeLaterPasses(ctx, file) })
+		})
 	})
 	return job.report, err
 }
 
 // exportJob is one call of ExportRecords.
 type exportJob struct {
-	engine *engine.Engine
+	exportSource
 	// options are those of the next pass.
 	options  ExportOptions
 	progress *progressCounter
@@ -83,7 +84,7 @@ type exportJob struct {
 
 // writePass reports whether another pass must follow.
 func (j *exportJob) writePass(ctx context.Context, output io.Writer) (isOvertaken bool, err error) {
-	header, err := createHeader(ctx, j.engine, j.options)
+	header, err := j.createHeader(ctx, j.options)
 	if err != nil {
 		return false, err
 	}

@@ -30,10 +30,6 @@ func (h *exportHeader) getKeys() keyrange.Range {
 	return keyrange.ForPrefix(keyrange.UserNamespace + string(h.Prefix))
 }
 
-func getDatabaseID(partitions *partition.Manager) string {
-	return hex.EncodeToString(partitions.Directory.Names.ID[:])
-}
-
 // getOrigin returns the zero value unless h, which may be nil, is that of an export of a whole database with a known ID.
 func (h *exportHeader) getOrigin() (origin directory.Origin) {
 	if h == nil || len(h.Prefix) > 0 {
@@ -57,11 +53,11 @@ func loadEncodedLineage(ctx context.Context, e *engine.Engine) ([]byte, error) {
 }
 
 // createHeader chooses the timestamp of a pass, and records it in the database.
-func createHeader(ctx context.Context, e *engine.Engine, options ExportOptions) (header exportHeader, err error) {
-	partitions := e.GetReader().Partitions
+func (s exportSource) createHeader(ctx context.Context, options ExportOptions) (header exportHeader, err error) {
+	partitions := s.engine.GetReader().Partitions
 	header = exportHeader{
 		Version: exportVersion, Timestamp: uint64(options.AsOf), History: options.History, Since: uint64(options.Since),
-		Prefix: []byte(options.Prefix), DatabaseID: getDatabaseID(partitions),
+		Prefix: []byte(options.Prefix), DatabaseID: s.databaseID,
 	}
 	if header.Since != 0 {
 		if header.Predecessors, err = listExports(ctx, partitions, header.Since, cmp.Or(header.Timestamp, math.MaxUint64)); err != nil {
@@ -80,7 +76,7 @@ func createHeader(ctx context.Context, e *engine.Engine, options ExportOptions) 
 			minTimestamp = predecessor
 		}
 		keys := keyrange.NewSet(keyrange.ForPrefix(keyrange.ErasureNamespace), header.getKeys())
-		if header.Timestamp, err = e.GetReader().SelectPresent(ctx, keys, minTimestamp); err != nil {
+		if header.Timestamp, err = s.engine.GetReader().SelectPresent(ctx, keys, minTimestamp); err != nil {
 			return header, err
 		}
 		header.Predecessors = slices.DeleteFunc(header.Predecessors, func(predecessor uint64) bool { return predecessor > header.Timestamp })
@@ -88,7 +84,11 @@ func createHeader(ctx context.Context, e *engine.Engine, options ExportOptions) 
 	if err := checkExportTimestamp(header.Timestamp); err != nil {
 		return header, err
 	}
-	return header, partitions.Store.CreateObject(ctx, fmt.Sprintf("%s%020d", partitions.Directory.Names.GetExportPrefix(), header.Timestamp), nil)
+	return header, recordExport(ctx, partitions, header.Timestamp)
+}
+
+func recordExport(ctx context.Context, partitions *partition.Manager, timestamp uint64) error {
+	return partitions.Store.CreateObject(ctx, fmt.Sprintf("%s%020d", partitions.Directory.Names.GetExportPrefix(), timestamp), nil)
 }
 
 // listExports returns the timestamps in [minTimestamp, maxTimestamp] at which the database was exported. A copy

@@ -21,3 +21,16 @@ Keeping scans under one observation: a scan yields entries before it can know th
 before the fix. `TestExportBesideLegacyWriterLacksTrailer` guards the new check.
 
 **Cost.** Before the finalization, a canary cannot run feeds, backups, or most listings of several partitions. An export no longer waits 5 s.
+
+## A private copy replaces the observation
+
+Format 3 first deleted the observation, and so refused every export of format 1. That left an operator without a backup before an irreversible step.
+
+| Option | Result |
+| --- | --- |
+| Restore the observation, which pretends to advance a clock | It covers one kind of PUT. A read also aborts attempts and creates the heads of unfinished splits, so a crashed writer could stop the export. It needs a branch in the read path |
+| **Finalize a private copy, and export that** | Chosen. An overlay store keeps every PUT in memory. The read path has no special case, and backups work too |
+
+The finalization reads every head. If two listings of the heads, before and after it, are equal, the copy is one state. The digest of that listing is the
+ID in the output, so processes share a backup only of the same state, and nothing continues it. The cost is the memory of all heads.
+Tests: `TestBackupOfLegacyDatabaseRestoresAndChangesNoObject`, `TestPrivateCopyFinishesWorkOfKilledInstancesWithoutPut`.

@@ -16,11 +16,14 @@ repetition from the first release would replay without a change to the program. 
 amount of an add. It refused a real repetition whose result a retention policy had destroyed. An independent model-run test of the second version found that it
 took the value as evidence for itself if the call wrote that key or nothing, and that it compared the manifests of package `table`, which format 1 lacks.
 
-**Still open, and impossible to decide.** Let transaction A insert an ordinary empty value at prefix + key and add 1 to a counter. Let call B, which has that prefix and key
+**What that left open.** Let transaction A insert an ordinary empty value at prefix + key and add 1 to a counter. Let call B, which has that prefix and key
 and no result, add 1 to the counter. The first release stores the same bytes for both. After B, a later call like B must not commit, and is promised a replay. After A it must not be replayed.
-`TestFirstCallCommitsBesideOrdinaryValueOfEqualLegacyTransaction` is the expected failure.
+`TestFirstCallCommitsBesideOrdinaryValueOfEqualLegacyTransaction` was the expected failure.
 
 **Tests.** `TestLegacyValueReplaysOnlyForEqualCall` failed before the fix. `TestLegacyIdempotencyRecordsReplayAfterRangeDeletion` checks the imported databases again, and expects a refusal there.
 Its form before 7e1f51f expected a commit. No code can pass that: in a version 1 export, the lines of the put `b/plan` and of the record `b/flushed` have the same form.
 
 **Cost.** Without the option, a repetition from the first release whose closure fails, or writes something else, is refused instead of replayed. A replay reads one history per written key.
+
+**How it ended.** Only the operator knows what a prefix held, so that fact is now stored: `ledger upgrade --idempotency-prefix`. A value of format 1 replays under a declared prefix, and
+any other call that meets one is refused. The comparison of writes and `WithLegacyReplay` are deleted. Tests: `TestLegacyValueReplaysOnlyUnderDeclaredPrefix`, `TestOrdinaryValueOfEqualLegacyTransactionIsNotReplayed`.

@@ -1,6 +1,6 @@
 # A rollback of fleetapi to the second release can give one slug to two orgs
 
-**Open, if the operator drops the fence.** An independent model-run test of the clients found it.
+**Ended by format 3.** An independent model-run test of the clients found it.
 
 **How it shows.** After a rollback to ab1da0b, every publish fails with an error that suggests dropping an index. After that drop, a second org gets a slug that a later release has given.
 This release then could not start again. It could not start on a read-only database either.
@@ -22,3 +22,6 @@ This release then could not start again. It could not start on a read-only datab
 `TestSecondReleaseClaimsNoSlugAgainWithoutFence` is an expected failure.
 
 **Cost.** While the database refuses the fence, `serve` starts only after five tries of it.
+
+**How it ended.** Version 0.2 is no longer a supported rollback target, and finalization fences it in the library, where no command can undo that. fleetapi's own fence and
+its tests are deleted. It still reads the old table of slugs. `TestFleetRollsForwardAndBackAndFinalizes` checks the library's fence with real processes.

@@ -5,8 +5,23 @@ var storeMutations = []Mutation{
 	{"read-converts-legacy-head", scenarios, "TestReadsDoNotConvertLegacyDatabase", []Edit{
 		{"internal/partition/directory/descriptor.go", `client.SetWriteGate(format.checkPut)`, ``},
 	}},
+	{"export-ignores-legacy-writer", scenarios, "TestExportBesideLegacyWriterLacksTrailer", []Edit{
+		{"internal/migration/private_copy.go", `currentID != stateID`, `currentID != currentID`},
+	}},
 	{"write-finalizes-upgrade", scenarios, "TestIdleLegacyDatabaseKeepsItsFormatUntilUpgradeIsFinal", []Edit{
 		{"internal/partition/directory/upgrade.go", `return errReadOnlyFormat`, `return f.AdvanceStage(ctx, StageMigrating)`},
+	}},
+	{"upgrade-keeps-watermark", scenarios, "TestFinalizationRefusesRequestsFromFormat2Views", []Edit{
+		{"internal/format/head/upgrade.go", `h.endAttemptsBelow(h.Revision, wallTime)`, ``},
+	}},
+	{"merge-ignores-formats", scenarios, "TestMergeOfDifferentFormatsRefusesRequestsFromFormat2Views", []Edit{
+		{"internal/format/head/merge.go", `h.upgradeFormat(wallTime)`, `h.FormatVersion = 3`},
+	}},
+	{"closure-ignores-upgrade", scenarios, "TestClosureThatSawPendingUpgradeDoesNotCommitAfterFinalization", []Edit{
+		{"internal/txn/run.go", `c.declareFormat(t)`, ``},
+	}},
+	{"upgrade-keeps-intents", scenarios, "TestFinalizationResumesAfterCrashAtEveryPut", []Edit{
+		{"internal/migration/heads.go", `status.State == head.StatePending`, `true`},
 	}},
 	{"rejected-probe-passes", scenarios, "TestStoreIsProbedWhenWritePermissionArrives", []Edit{
 		{"internal/storeio/conditions.go", `c.isUnverified.Store(err != nil)`, ``},

@@ -8,7 +8,6 @@ import (
 
 	"github.com/nuvola-fleet/ledger"
 	"github.com/nuvola-fleet/ledger/admin"
-	"github.com/nuvola-fleet/ledger/objectstore/memstore"
 )
 
 // The first release can commit below any timestamp that its heads have not stored.
@@ -19,7 +18,6 @@ func TestPendingUpgradeRefusesReadsAtUnstoredTimestamp(t *testing.T) {
 			errs := map[string]error{}
 			_, errs["AsOf"] = canary.GetValue(ctx, "b/plan", ledger.AsOf(canary.GetTimestamp()))
 			_, errs["ListPage"] = canary.ListPage(ctx, ledger.Query{Limit: 1}, "")
-			_, errs["BackUpDatabase"] = admin.BackUpDatabase(ctx, canary.DB, memstore.NewStore(), admin.BackupOptions{})
 			_, errs["increment"] = admin.ExportRecords(ctx, canary.DB, io.Discard, admin.ExportOptions{Since: 1})
 			for name, err := range errs {
 				if !errors.Is(err, ledger.ErrUpgradePending) {

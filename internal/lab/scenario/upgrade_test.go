@@ -1,7 +1,7 @@
 package scenario_test
 
 import (
-	"io"
+	"context"
 	"maps"
 	"slices"
 	"strings"
@@ -12,10 +12,28 @@ import (
 	"github.com/nuvola-fleet/ledger/admin"
 	"github.com/nuvola-fleet/ledger/internal/delivery/peer/memnet"
 	"github.com/nuvola-fleet/ledger/internal/format/codec"
+	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/lab/jobtest"
 	"github.com/nuvola-fleet/ledger/objectstore/memstore"
 	"github.com/nuvola-fleet/ledger/table"
 )
+
+// startLegacyWriter stores a new revision of one head every second.
+func (c *cluster) startLegacyWriter() (stopWriter func()) {
+	ctx, cancel := context.WithCancel(c.t.Context())
+	name, written, done := c.getHeadName("b/plan"), c.loadHead("b/plan").Head, make(chan struct{})
+	go func() {
+		defer close(done)
+		for ; ctx.Err() == nil; time.Sleep(time.Second) {
+			written = written.MakeNextRevision()
+			c.overwriteObject(name, head.EncodeHead(written))
+		}
+	}()
+	return func() {
+		cancel()
+		<-done
+	}
+}
 
 // requireRollbackPossible checks that script changes no object.
 func (c *cluster) requireRollbackPossible(script func()) {
@@ -53,21 +71,21 @@ func runAsCanaryInBothModes(t *testing.T, script func(c *cluster, canary *instan
 func TestReadsDoNotConvertLegacyDatabase(t *testing.T) {
 	runAsCanaryInBothModes(t, func(c *cluster, canary *instance) {
 		var listings []string
+		var export string
 		c.requireRollbackPossible(func() {
 			requireNoError(c.t, canary.RunReadTransaction(c.t.Context(), func(tx *ledger.ReadTx) error {
 				entries, err := tx.GetRange(ledger.Query{})
 				listings = []string{formatEntries(entries)}
 				return err
 			}))
-			_, exportErr := admin.ExportRecords(c.t.Context(), canary.DB, io.Discard, admin.ExportOptions{})
-			requireErrorIs(c.t, exportErr, ledger.ErrUpgradePending)
+			export = c.exportRecords(true)
 			_, err := admin.InspectDatabase(c.t.Context(), canary.DB)
 			requireNoError(c.t, err)
 			c.requireIntact()
 			c.requireFormatVersion(1)
 		})
 		requireNoError(c.t, admin.FinalizeUpgrade(c.t.Context(), c.operator.DB))
-		for _, listing := range append(listings, c.restoreExport(c.exportRecords(true), true).operator.scanDatabase()) {
+		for _, listing := range append(listings, c.restoreExport(export, true).operator.scanDatabase()) {
 			requireEqual(c.t, "entries", listing, c.operator.scanDatabase())
 		}
 	})
@@ -84,7 +102,7 @@ func TestCallsWithoutWritesDoNotFinalizeUpgrade(t *testing.T) {
 			})
 			requireNoError(c.t, err)
 			_, err = admin.BackUpDatabase(ctx, canary.DB, memstore.NewStore(), admin.BackupOptions{History: true})
-			requireErrorIs(c.t, err, ledger.ErrUpgradePending)
+			requireNoError(c.t, err)
 			_, err = devicesBySerial.LoadRecord(ctx, canary.DB, "A1") // The database lacks this table.
 			requireErrorIs(c.t, err, ledger.ErrUpgradePending)
 			_, err = devicesBySerial.ListPage(ctx, canary.DB, table.Query{}, "")
@@ -97,17 +115,20 @@ func TestCallsWithoutWritesDoNotFinalizeUpgrade(t *testing.T) {
 	})
 }
 
-func TestCanaryOnLegacyDatabaseFailsUntilUpgradeIsFinal(t *testing.T) {
+func TestCanaryBesideLegacyWriterFailsUntilUpgradeIsFinal(t *testing.T) {
 	runAsCanaryInBothModes(t, func(c *cluster, canary *instance) {
-		c.requireRollbackPossible(func() {
-			canary.requireValues("b/plan=gold")
-			canary.requireFailure(ledger.ErrUpgradePending, putValues("b/plan=silver"))
-			requireErrorIs(c.t, canary.EraseHistory(c.t.Context(), "b/plan", jobtest.WithNewID()), ledger.ErrUpgradePending)
-			_, err := admin.CollectGarbage(c.t.Context(), canary.DB, admin.GCOptions{Full: true})
-			requireErrorIs(c.t, err, ledger.ErrUpgradePending)
-			_, err = canary.GetValue(c.t.Context(), "b/plan", ledger.AsOf(canary.GetTimestamp()))
-			requireErrorIs(c.t, err, ledger.ErrUpgradePending)
-		})
+		stopWriter := c.startLegacyWriter()
+		canary.ClearRequests()
+		canary.requireValues("b/plan=gold")
+		canary.requireFailure(ledger.ErrUpgradePending, putValues("b/plan=silver"))
+		requireErrorIs(c.t, canary.EraseHistory(c.t.Context(), "b/plan", jobtest.WithNewID()), ledger.ErrUpgradePending)
+		_, err := admin.CollectGarbage(c.t.Context(), canary.DB, admin.GCOptions{Full: true})
+		requireErrorIs(c.t, err, ledger.ErrUpgradePending)
+		_, err = canary.GetValue(c.t.Context(), "b/plan", ledger.AsOf(canary.GetTimestamp()))
+		requireErrorIs(c.t, err, ledger.ErrUpgradePending)
+		time.Sleep(time.Minute) // For background work.
+		requireEqual(c.t, "PUT count", len(canary.GetRequests(matchPut)), 0)
+		stopWriter()
 		requireNoError(c.t, admin.FinalizeUpgrade(c.t.Context(), c.operator.DB))
 		canary.commitValues("b/plan=silver")
 		c.requireFormatVersion(codec.FormatVersion)
@@ -129,7 +150,7 @@ func TestIdleLegacyDatabaseKeepsItsFormatUntilUpgradeIsFinal(t *testing.T) {
 				time.Sleep(time.Minute)
 			}
 			_, err := admin.BackUpDatabase(ctx, canary.DB, memstore.NewStore(), admin.BackupOptions{History: true})
-			requireErrorIs(c.t, err, ledger.ErrUpgradePending)
+			requireNoError(c.t, err)
 		})
 		requireNoError(c.t, admin.FinalizeUpgrade(ctx, c.operator.DB))
 		canary.commitValues("b/plan=silver")
