@@ -49,7 +49,7 @@ func (r streamReader) checkPosition(ctx context.Context, scan Scan) error {
 		}
 		scan.AcknowledgedGapTimestamp = 0
 	}
-	later, expiryTimestamp, err := r.findLaterGaps(ctx, position)
+	later, expiryTimestamp, err := r.findLaterGaps(ctx, position, !hasValue)
 	// A put can hide the last gap of raw appends. An import that returns all of them writes the position too.
 	isHiddenByPut := hasValue && expiryTimestamp > value.Timestamp && strings.HasPrefix(prefix, keyrange.UserNamespace)
 	if err == nil && (later.GapTimestamp > scan.AcknowledgedGapTimestamp || isHiddenByPut) {
@@ -82,30 +82,52 @@ func (r streamReader) requireEarlierVersion(ctx context.Context, position string
 	if timestamp < view.HistoryFloors.GetRemovalTimestamp(position, head.RemovalErased) {
 		keys.Start = position // The erased range may start inside the stream, or an import may have returned only earlier events.
 	}
-	var earlier streams.Summary
-	end := keyrange.ForKey(position).End
-	err := r.visitVersions(ctx, keys, 1, func(version tree.Entry) bool {
-		earlier.AddVersion(version)
-		return !earlier.HasVersionBelow(end)
-	})
-	if earlier.FinishKey(); err == nil && !earlier.HasVersionBelow(end) {
+	found, isImported, err := r.findVersion(ctx, keys, position)
+	if err == nil && isImported && strings.HasPrefix(prefix, keyrange.TableNamespace) {
+		// A tenant export of version 0.4 can have an earlier event, and lack the expiries between that and the next value.
+		found, _, err = r.findVersion(ctx, keyrange.Range{Start: position, End: keys.End}, position)
+	}
+	if err == nil && !found {
 		err = fmt.Errorf("%w: the append at timestamp %d has been removed or is of another database, and later ones may be missing; list again without After",
 			failure.ErrHistoryUnavailable, timestamp)
 	}
 	return err
 }
 
+// findVersion reports whether keys has a version at or below position, and whether an import has written the first version in keys.
+func (r streamReader) findVersion(ctx context.Context, keys keyrange.Range, position string) (found, isImported bool, err error) {
+	var earlier streams.Summary
+	end, isFirst := keyrange.ForKey(position).End, true
+	err = r.visitVersions(ctx, keys, 1, func(version tree.Entry) bool {
+		if isFirst {
+			isImported, isFirst = streams.IsMarkerKey(version.Key) || !version.IsTombstone() && !isOriginalEvent(&version), false
+		}
+		earlier.AddVersion(version)
+		return !earlier.HasVersionBelow(end)
+	})
+	earlier.FinishKey()
+	return earlier.HasVersionBelow(end), isImported, err
+}
+
 // findLaterGaps describes the gaps above position. expiryTimestamp is the latest commit of an expiry there, even if a value follows it.
-func (r streamReader) findLaterGaps(ctx context.Context, position string) (later streams.Summary, expiryTimestamp uint64, err error) {
+// If the event at position is deleted, the search continues to the next value, because an unfinished erasure may have deleted the events before that.
+func (r streamReader) findLaterGaps(ctx context.Context, position string, isDeleted bool) (later streams.Summary, expiryTimestamp uint64, err error) {
 	prefix, _, _ := head.ParseAppendKey(position)
-	keys := keyrange.Range{Start: keyrange.ForKey(position).End, End: streams.GetFirstPosition(prefix, r.pin.view.GetExpiryBound()+1)}
-	err = r.visitVersions(ctx, keys, 0, func(version tree.Entry) bool {
+	expiredEnd, expectedCount := streams.GetFirstPosition(prefix, r.pin.view.GetExpiryBound()+1), 0
+	keys := keyrange.Range{Start: keyrange.ForKey(position).End, End: expiredEnd}
+	if isDeleted {
+		if keys.IsEmpty() {
+			expectedCount = 2
+		}
+		keys.End = streams.GetFirstPosition(prefix, head.MaxTimestamp)
+	}
+	err = r.visitVersions(ctx, keys, expectedCount, func(version tree.Entry) bool {
 		if streams.GetPosition(version.Key) > position && r.includesVersion(&version) {
 			if later.AddVersion(version); streams.IsExpiry(&version) && !streams.IsMarkerKey(version.Key) {
 				expiryTimestamp = max(expiryTimestamp, version.Timestamp)
 			}
 		}
-		return true
+		return version.Key < expiredEnd || later.FirstValue == ""
 	})
 	later.FinishKey()
 	return later, expiryTimestamp, err
@@ -127,7 +149,7 @@ func (r streamReader) visitVersions(ctx context.Context, keys keyrange.Range, ex
 	walk := &versionWalk{rangeWalk: rangeWalk{
 		session: &Session{snapshot: NewSnapshot(head.MaxTimestamp)},
 		visit:   func(version tree.Entry) bool { return streams.GetPrefix(version.Key) != prefix || visit(version) },
-	}}
+	}, deletions: s.getDeletions(r.pin)}
 	return walk.visitKeys(sources.streams)
 }
 
@@ -145,7 +167,7 @@ func (a *gapAcknowledger) setGapTimestamp(ctx context.Context, event *tree.Entry
 	}
 	if prefix := streams.GetPrefix(event.Key); prefix != a.prefix {
 		a.prefix = prefix
-		a.later, _, err = a.findLaterGaps(ctx, event.Key)
+		a.later, _, err = a.findLaterGaps(ctx, event.Key, false)
 	}
 	if event.Key < a.later.Gap {
 		event.EndTimestamp = a.later.GapTimestamp

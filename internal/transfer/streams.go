@@ -21,8 +21,6 @@ import (
 type StreamImport struct {
 	// ExportTimestamp is that of the export's snapshot, or 0 for an input without a header.
 	ExportTimestamp uint64
-	// ReplacesStreams means that the import deletes the events that the export lacks.
-	ReplacesStreams bool
 
 	streams map[string]*exportedStream
 }
@@ -91,8 +89,8 @@ func (s *StreamImport) findGap(prefix string, stored *streams.Summary, view *par
 	exported.FinishKey()
 	_, lastTimestamp, _ := head.ParseAppendKey(exported.lastPosition)
 	gap, end := exported.Gap, streams.GetFirstPosition(prefix, max(s.ExportTimestamp, lastTimestamp)+1)
-	if _, timestamp, _ := head.ParseAppendKey(cmp.Or(exported.FirstValue, end)); gap == "" && s.ReplacesStreams {
-		// The source has no earlier version, so it has erased that part of the stream, or its export lacks the expiries.
+	if _, timestamp, _ := head.ParseAppendKey(cmp.Or(exported.GetStart(), end)); gap == "" && s.ExportTimestamp != 0 {
+		// The export has no earlier version, so the source may have erased events that this database has never had.
 		if start := streams.GetFirstPosition(prefix, timestamp); stored.HasVersionBelow(start) {
 			gap = start
 		}

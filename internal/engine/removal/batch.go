@@ -20,7 +20,8 @@ type Batch struct {
 	// NextKey is the first of Keys that the batch leaves to the next one. It is empty if the batch covers all.
 	NextKey string
 
-	cutoff uint64
+	cutoff    uint64
+	isErasure bool
 	// laterKeys has the keys whose values are above cutoff.
 	laterKeys []string
 	// selectedRanges has one range for each sequence of values up to cutoff. isRangeOpen means that no later value follows the last one.
@@ -56,7 +57,7 @@ func (b *Batch) HasRoom() bool { return len(b.selectedRanges)+len(b.Keys) <= txn
 func (b *Batch) deleteSelectedRanges() {
 	for _, selected := range b.selectedRanges {
 		for _, keys := range b.Keys.IntersectRange(selected) {
-			b.Transaction.DeleteRange(head.DeletedRange{Keys: keys, IncludesRecords: true})
+			b.Transaction.DeleteRange(head.DeletedRange{Keys: keys, IncludesRecords: b.isErasure})
 		}
 	}
 }

@@ -118,7 +118,7 @@ func (p Plan) prepareTransaction(ctx context.Context, reached progress, cutoff u
 		return err
 	})
 	return func(transaction *jobs.Batch) error {
-		batch := &Batch{Run: transaction.Run, Keys: keys, cutoff: cutoff}
+		batch := &Batch{Run: transaction.Run, Keys: keys, cutoff: cutoff, isErasure: p.EraseVersions != nil}
 		if err := deleteValues(batch); err != nil {
 			return err
 		}

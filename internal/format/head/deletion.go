@@ -18,7 +18,7 @@ func (h *Head) hasTooManyDeletions(r *Request) bool {
 // DeletedRange is the keys that one range deletion covers.
 type DeletedRange struct {
 	Keys keyrange.Range
-	// IncludesRecords extends it to the idempotency records among the keys of package ledger.
+	// IncludesRecords marks the deletion of an erasure or a drop. That extends to the idempotency records among the keys of package ledger.
 	IncludesRecords bool
 	// Filter restricts it to some of the values. It conflicts with the writes of all Keys even so.
 	Filter EntryFilter
@@ -52,10 +52,25 @@ func (deletions RangeDeletions) FindTombstone(version *tree.Entry) (tombstone tr
 	for index := range deletions {
 		if d := &deletions[index]; d.Timestamp > version.Timestamp && (!found || d.Timestamp < tombstone.Timestamp) && !version.IsTombstone() && d.ContainsKey(version.Key) &&
 			d.Filter.MatchesVersion(version) {
-			tombstone, found = tree.Entry{Key: version.Key, Timestamp: d.Timestamp, Revision: d.Revision, Transaction: d.Transaction, Flags: tree.FlagTombstone}, true
+			tombstone, found = tree.Entry{Key: version.Key, Timestamp: d.Timestamp, Revision: d.Revision, Transaction: d.Transaction, Flags: d.getTombstoneFlags()}, true
 		}
 	}
 	return tombstone, found
+}
+
+// erasureTombstoneFlags mark the deletion that precedes a purge. No other tombstone has tree.FlagUpdated.
+const erasureTombstoneFlags = tree.FlagTombstone | tree.FlagUpdated
+
+func (r DeletedRange) getTombstoneFlags() tree.Flags {
+	if r.IncludesRecords {
+		return erasureTombstoneFlags
+	}
+	return tree.FlagTombstone
+}
+
+// IsErasureTombstone reports whether an erasure has deleted the key of version, and has not destroyed it yet.
+func IsErasureTombstone(version *tree.Entry) bool {
+	return version.Flags&erasureTombstoneFlags == erasureTombstoneFlags
 }
 
 // ApplyDeletions returns the state of a key whose newest stored version is newest.

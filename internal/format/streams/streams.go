@@ -5,8 +5,8 @@
 //     lacks a removal lacks them too, so a lost fact refuses a position and never skips an event; and
 //  2. the stream has no gap above P.
 //
-// A gap is the tombstone of an expired append that no value follows, or a marker: the tombstone with which
-// an import records a gap of another database. Trimming and exports keep the last gap of each stream.
+// A gap is the tombstone of an append that has expired or awaits its erasure, unless a value follows it. So is a marker:
+// the tombstone with which an import records a gap of another database. Trimming and exports keep the last gap of each stream.
 package streams
 
 import (

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/format/tree"
 )
 
@@ -30,7 +31,7 @@ func (s *Summary) AddVersion(version tree.Entry) {
 		s.FinishKey()
 	}
 	switch s.newest = version; {
-	case IsExpiry(&version):
+	case IsExpiry(&version) || head.IsErasureTombstone(&version):
 		s.gapTimestamp = version.Timestamp
 	case !version.IsTombstone() || IsMarkerKey(version.Key): // A deletion cancels only a marker.
 		s.gapTimestamp = 0

@@ -72,7 +72,7 @@ func (p *ParentParser) parseHeader(header *ParentHeader) error {
 	if !catalog.IsValidName(header.Group) {
 		return newInputError("%.200q is not the name of a group", header.Group)
 	}
-	p.streams = transfer.StreamImport{ExportTimestamp: min(header.Timestamp, head.MaxTimestamp-1), ReplacesStreams: true}
+	p.streams = transfer.StreamImport{ExportTimestamp: min(header.Timestamp, head.MaxTimestamp-1)}
 	return p.Begin(header)
 }
 

@@ -1,0 +1,124 @@
+package removal_test
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"regexp"
+	"testing"
+
+	"github.com/nuvola-fleet/ledger"
+	"github.com/nuvola-fleet/ledger/admin"
+	"github.com/nuvola-fleet/ledger/internal/lab/jobtest"
+	"github.com/nuvola-fleet/ledger/table"
+	"github.com/nuvola-fleet/ledger/tuple"
+)
+
+func (d *database) appendJob() (key string) {
+	return d.commitWrites(func(tx *ledger.Tx) { tx.AppendValue("jobs/", nil) }).GetAppendKey("jobs/", 0)
+}
+
+func (d *database) listJobsAfter(key string) ([]ledger.Entry, error) {
+	return d.db.GetRange(d.t.Context(), ledger.Query{Prefix: "jobs/", After: key})
+}
+
+func eraseJobs(ctx context.Context, db *ledger.DB) error {
+	return db.EraseRange(ctx, ledger.KeyRange{Prefix: "jobs/"}, jobtest.WithNewID())
+}
+
+// The erasure stalls at each of its steps, and the stream gets another event.
+func TestUnfinishedErasureOfStreamSkipsNoEvent(t *testing.T) {
+	for replyCount, isStalled := 0, true; isStalled && !t.Failed(); replyCount++ {
+		runInDatabase(t, func(t *testing.T, d *database) {
+			d.appendNumberedEvents("acme", 1, 3)
+			all, err := events.LoadRange(t.Context(), d.db, table.Query{})
+			d.requireError(err, nil)
+			resume := d.startStalledCall(func(ctx context.Context, db *ledger.DB) error {
+				return events.EraseStream(ctx, db, "acme", jobtest.WithNewID())
+			}, replyCount)
+			if isStalled = resume != nil; !isStalled {
+				return
+			}
+			d.appendNumberedEvents("acme", 4, 4)
+			for name, db := range map[string]*ledger.DB{"source": d.db, "destination": importIntoNewDatabase(t, d.exportParent("acme", table.ExportOptions{})).db} {
+				rest, err := events.LoadRange(t.Context(), db, table.Query{Prefix: tuple.Tuple{"acme"}, After: all[0].Position})
+				if !errors.Is(err, ledger.ErrHistoryUnavailable) && (err != nil || len(rest) != len(all)) {
+					t.Errorf("replyCount=%d %s: eventCount=%d err=%v, expected all later events or ErrHistoryUnavailable", replyCount, name, len(rest), err)
+				}
+			}
+			d.requireError(resume(), nil)
+		})
+	}
+}
+
+func TestUnfinishedErasureOfRangeSkipsNoAppend(t *testing.T) {
+	for replyCount, isStalled := 0, true; isStalled && !t.Failed(); replyCount++ {
+		runInDatabase(t, func(t *testing.T, d *database) {
+			processedKey := d.appendJob()
+			d.commitWrites(func(tx *ledger.Tx) { tx.DeleteValue(processedKey) })
+			d.appendJob()
+			resume := d.startStalledCall(eraseJobs, replyCount)
+			if isStalled = resume != nil; !isStalled {
+				return
+			}
+			d.appendJob()
+			if rest, err := d.listJobsAfter(processedKey); !errors.Is(err, ledger.ErrHistoryUnavailable) && (err != nil || len(rest) != 2) {
+				t.Errorf("replyCount=%d: appendCount=%d err=%v, expected 2 or ErrHistoryUnavailable", replyCount, len(rest), err)
+			}
+			d.requireError(resume(), nil)
+		})
+	}
+}
+
+func TestDeletedEventsRefuseNoPosition(t *testing.T) {
+	runInDatabase(t, func(t *testing.T, d *database) {
+		firstKey := d.appendJob()
+		d.appendJob()
+		d.commitWrites(func(tx *ledger.Tx) { tx.DeleteRange(ledger.KeyRange{Prefix: "jobs/"}) })
+		d.requireError(getError(d.listJobsAfter(firstKey)), nil)
+
+		d.appendNumberedEvents("acme", 1, 2)
+		all, err := events.LoadRange(t.Context(), d.db, table.Query{})
+		d.requireError(err, nil)
+		d.requireError(orgs.DeleteParent(t.Context(), d.db, "acme", jobtest.WithNewID()), nil)
+		d.requireRefusedPositions(all, 0)
+	})
+}
+
+func TestSecondImportOfRawAppendsReportsErasureAtSource(t *testing.T) {
+	for _, isErased := range []bool{false, true} {
+		runInDatabase(t, func(t *testing.T, source *database) {
+			destination := source.createOtherDatabase()
+			copyRecords := func() {
+				var export bytes.Buffer
+				source.requireError(getError(admin.ExportRecords(t.Context(), source.db, &export, admin.ExportOptions{})), nil)
+				source.requireError(getError(admin.ImportRecords(t.Context(), destination.GetStore(), bytes.NewReader(export.Bytes()), admin.ImportOptions{})), nil)
+			}
+			firstKey := source.appendJob()
+			copyRecords()
+			source.appendJob()
+			var expected error
+			if isErased {
+				source.requireError(eraseJobs(t.Context(), source.db), nil)
+				expected = ledger.ErrHistoryUnavailable
+			}
+			lastKey := source.appendJob()
+			copyRecords()
+			source.requireError(getError(destination.listJobsAfter(firstKey)), expected)
+			source.requireError(getError(destination.listJobsAfter(lastKey)), nil)
+		})
+	}
+}
+
+// Events 0 to 3 expire, and an import returns event 0. Version 0.4 then exports no expiry.
+func TestExportWithoutExpiriesRefusesPositionsAfterReturnedEvent(t *testing.T) {
+	runInDatabase(t, func(t *testing.T, d *database) {
+		d.appendNumberedEvents("acme", 0, 0)
+		firstExport := d.exportParent("acme", table.ExportOptions{})
+		all, completeExport := d.createPartlyExpiredLog()
+		d.expectReport(1, 2, 0)(d.importParent("acme", firstExport, table.ImportOptions{Overwrite: true}))
+		moved := importIntoNewDatabase(t, regexp.MustCompile(`.*"expired".*\n`).ReplaceAllString(d.exportParent("acme", table.ExportOptions{}), ""))
+		moved.requireRefusedPositions(all[1:], len(all))
+		moved.overwriteParent(completeExport).requireRefusedPositions(all, 0)
+	})
+}
