@@ -51,6 +51,15 @@ It accepts the reply only if that revision is at least the confirmed one, and ot
 **Cost.** A burst reaches its members faster, with the same count of calls in flight. A replica that is behind costs one more call. Such reads without entries go to the owner instead of a replica.
 The second keys of closures, and the validation of single keys, are no longer batched while a confirmation lasts.
 
+## A wait that read a key and then a range around it
+
+**Found by** seed 1935 of the simulation, as a loop without I/O.
+
+**Cause.** A run of a wait may use the subscriber's last view of a single key, because a change of that key replaces it. That view also answered the range, and both reads became one.
+The subscription of the range then reported a change without replacing the view of the key. The closure ran on the old revision in a busy loop, until that view expired.
+
+**Fix.** The rule for several reads now also covers one read of a range (`TestWaitOnKeyAndItsRangeSeesChangeInRange`).
+
 ## Open
 
 **A burst of waits that each read several partitions takes one round trip per 32 waits.** In an idle fleet, the last of 2,000 ends 5.4 s after their commit.

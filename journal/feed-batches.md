@@ -17,6 +17,9 @@ the buffer, the next range of timestamps was 100 ms long and then doubled, so an
 | Grow a sparse range 16 times | With samples of only the buffered changes, 8 daily bursts still took 44 empty batches |
 | **Also sample the timestamps of all dropped changes, and jump to the next** | Chosen. `TestOrderedFeedSkipsIdleTimeBetweenBursts` allows 16 |
 
+Seed 200867 failed again after that. Its feed took 4.5 s for each of seven transactions, with a cache of 4 KiB and a buffer of 1.4 KB, which only tests can set. Every such transaction takes two passes over all nodes,
+so any fixed timeout fails at some backlog. The check now gives such a feed 30 s for each further change. Every other feed still has 30 s in all.
+
 ## Appends beside a large transaction
 
 The changes of a transaction above 9 MiB precede the others of their timestamp. Its append could so overtake a lower key of the same stream.

@@ -57,7 +57,7 @@ func (c *condition) waitUntilDone(ctx context.Context) (err error) {
 
 // runStep may be deferred, unless the step before it was and its read was not shed.
 func (c *condition) runStep(ctx context.Context) error {
-	if freshness := &c.wait.Freshness; !c.wait.HasSeveralReads() {
+	if freshness := &c.wait.Freshness; !c.wait.HasSeveralKeys() {
 		freshness.SpeculativeSequence, freshness.MayDefer = c.sequence, c.deferred == nil
 	}
 	return c.evaluateCondition(ctx)

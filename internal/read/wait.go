@@ -76,8 +76,10 @@ func (r Reader) OpenWait(ctx context.Context, keys keyrange.Range, isAwaited fun
 // IsOpen returns false for the zero value.
 func (w *Wait) IsOpen() bool { return w.isAwaited != nil }
 
-// HasSeveralReads reports whether w needs more than one subscription.
-func (w *Wait) HasSeveralReads() bool { return len(w.reads) > 1 }
+// HasSeveralKeys reports whether w has read more than one key. A change of the others does not replace the view that the subscriber has of the first.
+func (w *Wait) HasSeveralKeys() bool {
+	return len(w.reads) > 1 || len(w.reads) == 1 && !w.reads[0].Keys.IsSingleKey()
+}
 
 // ReplaceFences lets w continue after ErrFenced.
 func (w *Wait) ReplaceFences(fences []head.Fence) { w.fences = fences }

@@ -8,6 +8,7 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
 	"github.com/nuvola-fleet/ledger/internal/format/tree"
+	"github.com/nuvola-fleet/ledger/internal/partition/directory"
 	"github.com/nuvola-fleet/ledger/internal/partition/sweep"
 	"github.com/nuvola-fleet/ledger/internal/read"
 )
@@ -23,7 +24,7 @@ func (r Remover) eraseStartKeys(ctx context.Context, purges []head.Purge) error 
 	if err != nil {
 		return err
 	}
-	starts, err := r.selectOrphanedStarts(ctx, purges, nearby)
+	starts, err := r.selectOrphanedStarts(ctx, nearby, func(context.Context, string) ([]head.Purge, error) { return purges, nil })
 	if err != nil || len(starts) == 0 {
 		return err
 	}
@@ -62,17 +63,37 @@ func (r Remover) purgeStartKeys(ctx context.Context, purges []head.Purge, starts
 	return r.eraseStages(ctx, [][]head.Purge{stage})
 }
 
-// selectOrphanedStarts returns those of starts that have a prefix of a key of purges, and share it with no remaining version.
-func (r Remover) selectOrphanedStarts(ctx context.Context, purges []head.Purge, starts []string) ([]string, error) {
+// SelectErasedBounds returns those of bounds that an earlier erasure would have removed if they were start keys.
+func (r Remover) SelectErasedBounds(ctx context.Context, bounds []string) ([]string, error) {
+	freshness := r.partitions.RequireFresh()
+	return r.selectOrphanedStarts(ctx, bounds, func(ctx context.Context, bound string) (purges []head.Purge, _ error) {
+		for _, position := range []directory.Position{{Key: bound}, {Key: bound, IsBefore: true}} {
+			view, err := r.partitions.LoadHeadAt(ctx, position, freshness)
+			if err != nil {
+				return nil, err
+			}
+			for _, floor := range view.HistoryFloors {
+				if floor.Removal == head.RemovalErased || floor.IsErasure() {
+					purges = append(purges, head.Purge{Ranges: keyrange.Set{floor.Keys}, Scope: floor.Keys, Pattern: floor.Pattern, Removal: head.RemovalErased})
+				}
+			}
+		}
+		return purges, nil
+	})
+}
+
+// selectOrphanedStarts returns those of starts that have a prefix of a key of their purges, and share it with no remaining version.
+func (r Remover) selectOrphanedStarts(ctx context.Context, starts []string, listPurges func(ctx context.Context, start string) ([]head.Purge, error)) ([]string, error) {
 	orphaned, reader := make([]string, len(starts)), r.engine.GetReader()
 	reader.AcceptsErasures, reader.IgnoresFloors = true, true
 	err := background.RunParallel(ctx, len(starts), func(ctx context.Context, index int) error {
+		purges, err := listPurges(ctx, starts[index])
 		prefix := ""
 		for _, purge := range purges {
 			prefix = max(prefix, purge.FindDerivedPrefix(starts[index]))
 		}
 		if prefix == "" {
-			return nil
+			return err
 		}
 		timestamp, err := r.GetTimestamp(ctx, keyrange.ForPrefix(prefix))
 		if err != nil {

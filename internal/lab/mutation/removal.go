@@ -219,6 +219,18 @@ var removalMutations = []Mutation{
 	{"position-needs-no-earlier-version", removalTests, "TestMovedLogReportsRemovalsOnEveryRoute", []Edit{
 		{"internal/read/position.go", `isAfterRead || isIntent ||`, `isAfterRead || isIntent || true ||`},
 	}},
+	{"position-passes-unfinished-erasure", removalTests, "TestUnfinishedErasureOfRangeSkipsNoAppend", []Edit{
+		{"internal/read/position.go", `position, !hasValue)`, `position, false)`},
+	}},
+	{"erasure-deletes-without-gap", removalTests, "TestUnfinishedErasureOfStreamSkipsNoEvent", []Edit{
+		{"internal/engine/removal/batch.go", `IncludesRecords: b.isErasure`, `IncludesRecords: false`},
+	}},
+	{"position-trusts-imported-event", removalTests, "TestExportWithoutExpiriesRefusesPositionsAfterReturnedEvent", []Edit{
+		{"internal/read/position.go", `err == nil && isImported &&`, `false && isImported &&`},
+	}},
+	{"raw-import-joins-streams-without-gap", removalTests, "TestSecondImportOfRawAppendsReportsErasureAtSource", []Edit{
+		{"internal/transfer/streams.go", `s.ExportTimestamp != 0 {`, `false {`},
+	}},
 	{"tenant-import-stores-no-gap", removalTests, "TestMovedLogReportsRemovalsOnEveryRoute", []Edit{
 		{"internal/transfer/streams.go", `gap != "" && gap != stored.Gap`, `gap != "" && false`},
 	}},

@@ -1,7 +1,10 @@
 package scenario_test
 
 import (
+	"fmt"
+	"slices"
 	"testing"
+	"time"
 
 	"github.com/nuvola-fleet/ledger"
 )
@@ -39,5 +42,28 @@ func TestRangeWaitRejectsReplicaBehindConfirmedRevision(t *testing.T) {
 		requireEqual(c.t, "first value", f.caller.readPrefixInWait("a7", func() {}), "first")
 		c.operator.commitValues("a7=replaced")
 		requireEqual(c.t, "second value", f.caller.readPrefixInWait("a7", func() { f.caller.readPrefixInWait("a1", func() {}) }), "replaced")
+	})
+}
+
+// The view in the notification of a1 can answer for the range too, but the change of a2 does not replace it.
+func TestWaitOnKeyAndItsRangeSeesChangeInRange(t *testing.T) {
+	runScenario(t, threePartitions, func(c *cluster) {
+		const maxRunCount = 10
+		f, results, runCount := c.openReplicaFleet(), make(chan error, 1), 0
+		go func() {
+			results <- f.caller.WaitUntil(c.t.Context(), func(tx *ledger.ReadTx) (bool, error) {
+				if _, err := readValue(tx, "a1"); err != nil {
+					return false, err
+				}
+				if runCount++; runCount > maxRunCount {
+					return false, fmt.Errorf("runCount=%d, expected at most %d", runCount, maxRunCount)
+				}
+				entries, err := tx.GetRange(ledger.Query{Start: "a1", End: "a3", Limit: 10})
+				return slices.ContainsFunc(entries, func(entry ledger.Entry) bool { return string(entry.Value) == "done" }), err
+			})
+		}()
+		time.Sleep(100 * time.Millisecond)
+		c.operator.commitValues("a2=done")
+		requireNoError(c.t, waitForChannel(c.t, "wake-up", results))
 	})
 }

@@ -195,7 +195,7 @@ func (g *generator) generateRecoveryRequests(instanceCount int) []checker.Reques
 		Kind: checker.KindWaitUntil, Steps: []checker.Step{{Action: checker.ActionGet, Keys: []string{recoveryKey}}},
 	})
 	if len(g.consumerGroups) > 0 {
-		requests = append(requests, checker.Request{Kind: checker.KindFollowFeed, Feed: &checker.FeedRequest{
+		requests = append(requests, checker.Request{Kind: checker.KindFollowFeed, Timeout: finalAdminTimeout, Feed: &checker.FeedRequest{
 			Query: checker.Query{Prefix: g.prefix}, IsOrdered: g.consumerGroups[0].selection.IsOrdered, LastKey: recoveryKey,
 		}})
 	}

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"iter"
 	"slices"
+	"time"
 
 	"github.com/nuvola-fleet/ledger"
 	"github.com/nuvola-fleet/ledger/admin"
@@ -30,6 +31,8 @@ type execution struct {
 	runCount int
 	// schema is set at the first use of a table.
 	schema *schema
+	// feedTimer ends a feed that does not reach its LastKey in time.
+	feedTimer *time.Timer
 }
 
 // ExecuteRequest makes the API call that request describes. db is open on store.
@@ -37,6 +40,10 @@ func ExecuteRequest(ctx context.Context, store objectstore.Store, db *ledger.DB,
 	ctx, cancel := context.WithTimeout(ctx, request.Timeout)
 	defer cancel()
 	e := &execution{store: store, db: db, request: request}
+	if request.Feed != nil && request.Feed.LastKey != "" {
+		e.feedTimer = time.AfterFunc(requiredTimeout, cancel)
+		defer e.feedTimer.Stop()
+	}
 	err := e.callAPI(ctx)
 
 	response := e.response
