@@ -56,7 +56,7 @@ func (p *exportPass) scanPartition(ctx context.Context, keys keyrange.Range, enc
 	return s.found, cmp.Or(s.encodeErr, err)
 }
 
-// findUnloggedErasures finds the erased versions that the exports before an increment may have. The second release
+// findUnloggedErasures finds the erased versions that the exports before an increment may have. Version 0.2
 // writes no erasure log, and nothing shows whether it has run. The log alone keeps a continuation short.
 func (s *partitionScan) findUnloggedErasures(ctx context.Context, keys keyrange.Range) error {
 	// An erasure returns ReclaimDelay after its purge at the earliest.

@@ -53,7 +53,7 @@ type exportLine struct {
 	Removal ledger.Removal `json:"removal,omitempty"`
 	// Legacy marks a value that may be an idempotency record of storage format 1. With Deleted, only its version is kept.
 	Legacy bool `json:"legacy,omitempty"`
-	// RequiresNewerRelease sets flagDeletesNothing. It makes the third release refuse a line that it would import as a deletion.
+	// RequiresNewerRelease sets flagDeletesNothing. It makes version 0.3 refuse a line that it would import as a deletion.
 	RequiresNewerRelease bool `json:"requires_newer_release,omitempty"`
 	// Time is ignored. The command line's listings print it beside Timestamp.
 	Time string `json:"time,omitempty"`

@@ -42,7 +42,7 @@ func GetReadOnlyState(ctx context.Context, db *ledger.DB) (state ReadOnlyState, 
 // SetReadOnly makes the database refuse all writes with ledger.ErrReadOnly, or accept them again. Reads, feeds and backups continue.
 //
 // Once it has made the database read-only, no transaction commits, not even one of a paused instance. A backup
-// that starts afterwards therefore has every commit. Instances of earlier releases ignore the state. After an error, call it again.
+// that starts afterwards therefore has every commit. After an error, call it again.
 func SetReadOnly(ctx context.Context, db *ledger.DB, isReadOnly bool) error {
 	state, err := GetReadOnlyState(ctx, db)
 	if err != nil {

@@ -14,3 +14,5 @@ and it starts again. Writers take only a shared lock, which excludes those of ea
 **Rejected.** Keeping the exclusive lock, and passing it after a timeout. Once the paused holder exits, a writer of an earlier release could take the lock beside the one that passed it.
 
 **Cost.** A replacement lists `+tmp` and reads the object once more. Two writers can remove each other's files, and both then write again.
+
+**Later.** Version 0.5 deletes the shared lock and its tests, because no version that takes the exclusive one may run beside it.

@@ -13,7 +13,7 @@ import (
 )
 
 // erasureDelayKeys is the empty range of the protections that delay erasures. No result depends on
-// them: a reader detects every erasure that has not waited, as those of earlier releases do not.
+// them: a reader detects every erasure that has not waited.
 var erasureDelayKeys = keyrange.Range{Start: "\x01", End: "\x01"}
 
 // DelayErasures stores or renews the protection id, for which WaitForErasureDelays waits.

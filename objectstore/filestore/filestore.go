@@ -13,7 +13,7 @@
 //   - A call reports an object, or a condition that fails on it, only after
 //     syncing its directory, because the writer may have died between rename and sync.
 //
-// No call holds an exclusive lock, so a paused process delays no other.
+// No call holds a lock, so a paused process delays no other.
 package filestore
 
 import (

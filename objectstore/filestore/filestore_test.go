@@ -1,7 +1,6 @@
 package filestore
 
 import (
-	"context"
 	"errors"
 	"os"
 	"os/exec"
@@ -11,7 +10,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/gofrs/flock"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/nuvola-fleet/ledger/objectstore"
@@ -84,27 +82,6 @@ func TestConcurrentProcessesLoseNoUpdate(t *testing.T) {
 	}
 }
 
-func TestHeldLockDelaysOnlyWritersOfThatObject(t *testing.T) {
-	store := openTestStore(t, t.TempDir())
-	lockedETag, otherETag := createTestObject(t, store, "locked"), createTestObject(t, store, "other")
-	lock, err := lockCurrentFile(t.Context(), filepath.Join(store.root, "locked"), (*flock.Flock).TryLockContext)
-	if err != nil {
-		t.Fatal(err)
-	}
-	defer lock.Close()
-	ctx, cancel := context.WithTimeout(t.Context(), 50*time.Millisecond)
-	defer cancel()
-	if _, err := store.PutObject(ctx, "locked", nil, lockedETag); !errors.Is(err, context.DeadlineExceeded) {
-		t.Errorf("PUT of the locked object: error=%v, expected DeadlineExceeded", err)
-	}
-	if object, err := store.GetObject(t.Context(), "locked", objectstore.NoETag); err != nil || object.ETag != lockedETag {
-		t.Errorf("GET of the locked object: ETag=%s error=%v, expected %s", object.ETag, err, lockedETag)
-	}
-	if _, err := store.PutObject(t.Context(), "other", nil, otherETag); err != nil {
-		t.Errorf("PUT of another object: %v", err)
-	}
-}
-
 func TestReadsDoNotCreateDirectory(t *testing.T) {
 	store := openTestStore(t, filepath.Join(t.TempDir(), "new"))
 	_, getErr := store.GetObject(t.Context(), "a/b", objectstore.NoETag)
@@ -150,42 +127,5 @@ func TestTemporaryFilesAreUnlistedAndExpire(t *testing.T) {
 	}
 	if page, err := store.ListObjects(t.Context(), "", ""); err != nil || len(page.Objects) != 2 {
 		t.Errorf("listing=%v error=%v, expected first and second", page.Objects, err)
-	}
-}
-
-// A lock on a file that has been replaced excludes nobody. The replacements skip
-// fsync, so that many of them fall between another goroutine's open and flock.
-func TestLockCurrentFileNeverReturnsReplacedFile(t *testing.T) {
-	const iterationCount = 3000
-	path := filepath.Join(t.TempDir(), "object")
-	if err := os.WriteFile(path, nil, fileMode); err != nil {
-		t.Fatal(err)
-	}
-	var group errgroup.Group
-	for index := range 4 {
-		group.Go(func() error {
-			temporaryPath := path + strconv.Itoa(index)
-			for range iterationCount {
-				if err := os.WriteFile(temporaryPath, nil, fileMode); err != nil {
-					return err
-				}
-				lock, err := lockCurrentFile(t.Context(), path, (*flock.Flock).TryLockContext)
-				if err != nil {
-					return err
-				}
-				lockedInfo, lockedErr := lock.Stat()
-				currentInfo, currentErr := os.Stat(path)
-				if err := errors.Join(lockedErr, currentErr, os.Rename(temporaryPath, path), lock.Close()); err != nil {
-					return err
-				}
-				if !os.SameFile(lockedInfo, currentInfo) {
-					return errors.New("the locked file is not the current file")
-				}
-			}
-			return nil
-		})
-	}
-	if err := group.Wait(); err != nil {
-		t.Fatal(err)
 	}
 }

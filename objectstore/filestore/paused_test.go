@@ -8,8 +8,6 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/gofrs/flock"
-
 	"github.com/nuvola-fleet/ledger/objectstore"
 )
 
@@ -52,18 +50,5 @@ func TestWriterRepeatsRemovedTemporaryFile(t *testing.T) {
 	})
 	if object, err := store.GetObject(t.Context(), "head", objectstore.NoETag); pausedErr != nil || string(object.Body) != "paused" {
 		t.Errorf("pausedErr=%v body=%q error=%v, expected the paused writer's body", pausedErr, object.Body, err)
-	}
-}
-
-func TestWriterExcludesWriterOfEarlierRelease(t *testing.T) {
-	store := openTestStore(t, t.TempDir())
-	if err := putWithPause(t, store.root, createTestObject(t, store, "head"), func(path string) {
-		lock := flock.New(path)
-		defer lock.Close()
-		if isLocked, err := lock.TryLock(); isLocked || err != nil {
-			t.Errorf("isLocked=%t error=%v, expected the exclusive lock to be unavailable", isLocked, err)
-		}
-	}); err != nil {
-		t.Fatal(err)
 	}
 }

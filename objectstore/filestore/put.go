@@ -11,8 +11,6 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/gofrs/flock"
-
 	"github.com/nuvola-fleet/ledger/objectstore"
 )
 
@@ -22,7 +20,6 @@ const (
 	// maxTemporaryFileAge is the age at which a temporary file counts as left by
 	// a dead process. If its writer is only paused, it writes the file again.
 	maxTemporaryFileAge = time.Hour
-	lockPollInterval    = time.Millisecond
 	// A PUT in a system call takes a thread, and the runtime ends a process that has 10,000.
 	maxActivePutCount = 128
 	// The umask restricts both modes.
@@ -44,7 +41,7 @@ func (s *Store) PutObject(ctx context.Context, name string, body []byte, expecte
 	defer s.putSlots.Release(1)
 	for err = errTemporaryFileRemoved; errors.Is(err, errTemporaryFileRemoved); {
 		if err = ctx.Err(); err == nil {
-			err = s.writeObject(ctx, name, path, body, expectedETag)
+			err = s.writeObject(name, path, body, expectedETag)
 		}
 	}
 	if err == nil || errors.Is(err, objectstore.ErrPreconditionFailed) {
@@ -60,7 +57,7 @@ func (s *Store) PutObject(ctx context.Context, name string, body []byte, expecte
 	return objectstore.ComputeETag(body), nil
 }
 
-func (s *Store) writeObject(ctx context.Context, name, path string, body []byte, expectedETag objectstore.ETag) error {
+func (s *Store) writeObject(name, path string, body []byte, expectedETag objectstore.ETag) error {
 	// This check only saves the write and sync of a PUT that has already lost.
 	if err := checkETag(path, expectedETag); err != nil {
 		return err
@@ -79,7 +76,7 @@ func (s *Store) writeObject(ctx context.Context, name, path string, body []byte,
 	if expectedETag == objectstore.NoETag {
 		err = s.createObject(temporaryPath, path)
 	} else {
-		err = s.replaceObject(ctx, name, temporaryPath, path, expectedETag)
+		err = s.replaceObject(name, temporaryPath, path, expectedETag)
 	}
 	if errors.Is(err, fs.ErrNotExist) {
 		if _, statErr := os.Stat(temporaryPath); isMissing(statErr) {
@@ -141,9 +138,9 @@ func (s *Store) syncAncestors(directory string) error {
 	return nil
 }
 
-// replaceObject needs no exclusive lock. Of two writers, the one that lists the temporary files later
+// replaceObject needs no lock. Of two writers, the one that lists the temporary files later
 // either removes the other's file before its rename, or sees the result of that rename in its last check.
-func (s *Store) replaceObject(ctx context.Context, name, temporaryPath, path string, expectedETag objectstore.ETag) error {
+func (s *Store) replaceObject(name, temporaryPath, path string, expectedETag objectstore.ETag) error {
 	// A writer that has already lost must not make others start again.
 	if _, err := os.Stat(temporaryPath); err != nil {
 		return err
@@ -154,34 +151,8 @@ func (s *Store) replaceObject(ctx context.Context, name, temporaryPath, path str
 	if err := s.removeTemporaryFiles(getTemporaryPrefix(name), temporaryPath); err != nil {
 		return err
 	}
-	// Writers of earlier releases remove no files, and rely on an exclusive lock.
-	lock, err := lockCurrentFile(ctx, path, (*flock.Flock).TryRLockContext)
-	if err != nil {
-		return err
-	}
-	defer lock.Close()
 	if err := checkETag(path, expectedETag); err != nil {
 		return err
 	}
 	return s.renameFile(temporaryPath, path)
-}
-
-// lockCurrentFile locks the file that path names when the function returns.
-func lockCurrentFile(ctx context.Context, path string, acquireLock func(*flock.Flock, context.Context, time.Duration) (bool, error)) (*flock.Flock, error) {
-	for {
-		lock := flock.New(path, flock.SetFlag(os.O_RDONLY))
-		if _, err := acquireLock(lock, ctx, lockPollInterval); err != nil {
-			return nil, err
-		}
-		lockedInfo, lockedErr := lock.Stat()
-		currentInfo, currentErr := os.Stat(path)
-		err := errors.Join(lockedErr, currentErr)
-		if err == nil && os.SameFile(lockedInfo, currentInfo) {
-			return lock, nil
-		}
-		// The previous holder replaced the file between our open and our lock.
-		if err := errors.Join(err, lock.Close()); err != nil {
-			return nil, err
-		}
-	}
 }

@@ -151,7 +151,7 @@ func commitWrite[T any](s *Service, c *call, status int, content T, event auditE
 		return response{}, err
 	}
 	if commit.IsReplay {
-		// The first release of this service stored the digest before the response, in the result.
+		// Version 0.1 of this service stored the digest before the response, in the result.
 		digest := sha256.Sum256(request)
 		if body = bytes.TrimPrefix(commit.Result, digest[:legacyDigestSize]); !json.Valid(body) {
 			return response{}, ledger.ErrIdempotencyKeyReused

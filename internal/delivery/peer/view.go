@@ -29,7 +29,7 @@ const maxEntryCount = 1 << 20
 // ErrViewTooLarge means that the caller has to load the head from the store, where all its reads share one GET.
 var ErrViewTooLarge = fmt.Errorf("%w: the partial view has more than %d bytes of large intents", ErrNoOwner, policy.MaxSentIntentSize)
 
-// isViewTooLarge reports whether the reply to a read of extent in h ends before its view. An earlier release takes that for ErrNoOwner.
+// isViewTooLarge reports whether the reply to a read of extent in h ends before its view.
 func isViewTooLarge(h *head.Contents, extent *head.Extent) bool {
 	return h.GetLargeIntentSize(extent) > policy.MaxSentIntentSize
 }

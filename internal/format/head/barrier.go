@@ -9,7 +9,7 @@ import (
 // A stored barrier asks the writers of a head to delay their writes to some keys for its Expiry, so that a reader can
 // find an instant without commits. No result depends on it. It blocks no request, and the first write to its keys removes it.
 //
-// Its form is an intent with only advisory locks, whose attempt never commits. The second release takes it for that, and waits too.
+// Its form is an intent with only advisory locks, whose attempt never commits.
 
 // barrierIDPrefix starts the transaction ID of a stored barrier.
 const barrierIDPrefix = "\xffbar"

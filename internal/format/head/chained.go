@@ -12,7 +12,7 @@ import (
 // NewChainedRead returns a read that is valid while version is the newest one of its key.
 //
 // It names a stored version by its transaction. It names a predicted version by a digest of the transaction, the
-// value and the timestamp, which is 0 if the closure has not seen it. The second release rejects a digest as stale.
+// value and the timestamp, which is 0 if the closure has not seen it.
 func NewChainedRead(version *tree.Entry, isPredicted bool) Read {
 	name := version.Transaction
 	if isPredicted {

@@ -10,7 +10,8 @@ import (
 )
 
 // resolveSupersededAppends moves the appends whose keys have later versions from the intent of a committed attempt to the history.
-// An earlier release writes such a key without resolving the intent first. After an error of nodes, h is unchanged.
+// Versions 0.1 to 0.3 wrote such keys without resolving the intent first, and that state may still be stored.
+// After an error of nodes, h is unchanged.
 func (h *Head) resolveSupersededAppends(ctx context.Context, nodes tree.Source, status Status) error {
 	in := h.FindIntent(status.ID)
 	if status.State != StateCommitted || h.MaxCommitTimestamp <= status.Timestamp {

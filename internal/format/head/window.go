@@ -28,7 +28,7 @@ type Window struct {
 	Generation uint64
 	// Separators is a proposed split. It is due if there is no Credit. It is never modified in place.
 	Separators []string
-	// LegacySamples has the spans of requests that an earlier release stored instead of Separators. The next revision drops them.
+	// LegacySamples has the spans of requests that version 0.1 or 0.2 stored instead of Separators. The next revision drops them.
 	LegacySamples []keyrange.Range
 }
 
@@ -100,7 +100,7 @@ func (w *Window) putKeys(e *codec.Encoder) {
 	codec.PutList(e, ranges, (*codec.Encoder).PutRange)
 }
 
-// getKeys reads what putKeys wrote. A list that is not a valid split of keys is from an earlier release.
+// getKeys reads what putKeys wrote. A list that is not a valid split of keys is from one of those versions.
 func (w *Window) getKeys(d *codec.Decoder, keys keyrange.Range) {
 	ranges, previous := codec.GetList(d, (*codec.Decoder).GetRange), keys.Start
 	for _, stored := range ranges {
