@@ -42,7 +42,7 @@ func (s *RunState) AddRecordWrite(table *catalog.TableDeclaration, write head.Wr
 		s.changes, s.ChangesByKey[write.Key] = append(s.changes, change), change
 	}
 	change.table, change.final, change.hasFinalEntries = table, tree.Entry{Key: write.Key, Value: write.Value}, false
-	change.wasReplaced = change.wasReplaced || isReplacement
+	change.wasReplaced = change.wasReplaced || isReplacement || s.isInDeletedRange(write.Key)
 	if write.Operation == head.OperationDelete || write.Operation == head.OperationExpire {
 		change.final.Flags = tree.FlagTombstone
 	}

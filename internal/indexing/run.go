@@ -33,6 +33,8 @@ type RunState struct {
 	// addedEntries has the entries that the commit writes, by key.
 	addedEntries map[string]catalog.IndexEntry
 	CounterKeys  []CounterKey
+	// deletedRanges has the ranges of records that the run has deleted without reading them.
+	deletedRanges []keyrange.Range
 
 	// fenceVersion is the lowest catalog version that the run has declared, or 0.
 	fenceVersion uint64

@@ -1,0 +1,117 @@
+// Package recordbatch deletes more records of a table than one transaction can. Each batch is an ordinary commit that maintains the indexes.
+package recordbatch
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"github.com/nuvola-fleet/ledger/internal/base/background"
+	"github.com/nuvola-fleet/ledger/internal/base/failure"
+	"github.com/nuvola-fleet/ledger/internal/catalog"
+	"github.com/nuvola-fleet/ledger/internal/engine"
+	"github.com/nuvola-fleet/ledger/internal/format/tree"
+	"github.com/nuvola-fleet/ledger/internal/indexing"
+	"github.com/nuvola-fleet/ledger/internal/jobs"
+	"github.com/nuvola-fleet/ledger/internal/read"
+)
+
+// A round runs up to roundWidth transactions at once, each with up to maxBatchSize records. See journal/range-deletion.md.
+const roundWidth, maxBatchSize = 4, 1024
+
+// Deleter deletes records of Table. It is not safe for concurrent use, but calls its functions concurrently.
+type Deleter struct {
+	Engine *engine.Engine
+	Table  *catalog.TableDeclaration
+	// SelectRecord, if set, decides in the transaction whether the current version of a record is deleted.
+	SelectRecord func(state *indexing.RunState, record tree.Entry) (bool, error)
+	// SkipRecord, if set, receives the error of a record that no transaction can delete. Otherwise that error ends the call.
+	SkipRecord func(key string, err error)
+
+	// batchSize follows the size of the records, which a transaction has in memory.
+	batchSize int
+}
+
+// GetRoundSize returns the count of keys that the next round takes.
+func (d *Deleter) GetRoundSize() int { return roundWidth * max(d.batchSize, catalog.MinPageSize) }
+
+// DeleteRange deletes the records of scan, each of which has existed during the call.
+func (d *Deleter) DeleteRange(ctx context.Context, scan read.Scan) error {
+	var isDeleted bool
+	_, err := jobs.CommitTransaction(ctx, d.Engine, func(run *engine.Run) (err error) {
+		isDeleted, err = indexing.GetRunState(run).DeleteUnreadRange(d.Table, scan)
+		return err
+	})
+	if err != nil || isDeleted {
+		return err
+	}
+	layout := d.Table.Layout
+	layout.OmitsValues = true
+	return layout.VisitPages(ctx, d.Engine, nil, scan, func(page []tree.Entry) (bool, error) {
+		keys := make([]string, len(page))
+		for index, record := range page {
+			keys[index] = record.Key
+		}
+		return true, d.DeleteRecords(ctx, keys)
+	})
+}
+
+// DeleteRecords deletes those of keys that have a record. It sorts keys, so that each transaction touches few partitions.
+func (d *Deleter) DeleteRecords(ctx context.Context, keys []string) error {
+	for slices.Sort(keys); len(keys) > 0; {
+		roundSize := d.GetRoundSize()
+		batches := slices.Collect(slices.Chunk(keys[:min(len(keys), roundSize)], roundSize/roundWidth))
+		nextSizes := make([]int, len(batches))
+		err := background.RunParallel(ctx, len(batches), func(ctx context.Context, index int) (err error) {
+			nextSizes[index], err = d.deleteBatch(ctx, batches[index])
+			return err
+		})
+		if err != nil || len(keys) < roundSize {
+			return err
+		}
+		d.batchSize, keys = min(slices.Min(nextSizes), maxBatchSize), keys[roundSize:]
+	}
+	return nil
+}
+
+// deleteBatch halves a transaction that is too large, or has a record that cannot be deleted. It returns the size for the next batch.
+func (d *Deleter) deleteBatch(ctx context.Context, keys []string) (nextSize int, err error) {
+	_, err = jobs.CommitTransaction(ctx, d.Engine, func(run *engine.Run) error {
+		state := indexing.GetRunState(run)
+		records, err := run.Transaction.GetEntries(run.Context, keys...)
+		if err != nil {
+			return err
+		}
+		nextSize = catalog.GetNextPageSize(records)
+		for _, record := range records {
+			isSelected := !record.IsTombstone()
+			if isSelected && d.SelectRecord != nil {
+				if isSelected, err = d.SelectRecord(state, record); err != nil {
+					return err
+				}
+			}
+			if isSelected {
+				state.DeleteRecord(d.Table, record.Key)
+			}
+		}
+		return nil
+	})
+	switch {
+	case !errors.Is(err, failure.ErrTooLarge) && !errors.Is(err, failure.ErrCorrupt) && !errors.Is(err, catalog.ErrChangedFunction) && !errors.Is(err, ErrUnreadableRecord):
+		return nextSize, err
+	case len(keys) > 1:
+		half := len(keys) / 2
+		if _, err := d.deleteBatch(ctx, keys[:half]); err != nil {
+			return 0, err
+		}
+		nextSize, err = d.deleteBatch(ctx, keys[half:])
+		return min(nextSize, half), err
+	case d.SkipRecord == nil:
+		return 0, err
+	}
+	d.SkipRecord(keys[0], err)
+	return 0, nil
+}
+
+// ErrUnreadableRecord marks an error of SelectRecord that concerns only its record.
+var ErrUnreadableRecord = errors.New("the record cannot be evaluated")
