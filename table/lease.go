@@ -153,12 +153,6 @@ func (l *LeaseTable[K]) writeRenewal(tx *ledger.Tx, db *ledger.DB, lease Lease[K
 	return expiresAt
 }
 
-// ComputeExpiryTime returns the time, in UTC, that is lifetime from now. It uses the later of the
-// instance's clock and the store's, so that one clock that is behind does not shorten lifetime.
-func ComputeExpiryTime(db *ledger.DB, lifetime time.Duration) time.Time {
-	return engine.UnwrapHandle(db).GetResolver().Store.GetLatestTime().Add(lifetime).UTC()
-}
-
 // RenewLease extends lease by the duration of its acquisition, from now, in a transaction of its own. It returns the
 // lease with its new ExpiresAt, or ErrLeaseLost. An expired lease can be renewed until another holder acquires its key.
 func (l *LeaseTable[K]) RenewLease(ctx context.Context, db *ledger.DB, lease Lease[K]) (Lease[K], error) {

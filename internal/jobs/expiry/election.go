@@ -1,0 +1,216 @@
+package expiry
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"github.com/nuvola-fleet/ledger/internal/base/background"
+	"github.com/nuvola-fleet/ledger/internal/base/failure"
+	"github.com/nuvola-fleet/ledger/internal/catalog"
+	"github.com/nuvola-fleet/ledger/internal/engine"
+	"github.com/nuvola-fleet/ledger/internal/format/codec"
+	"github.com/nuvola-fleet/ledger/internal/format/head"
+	"github.com/nuvola-fleet/ledger/internal/storeio"
+	"github.com/nuvola-fleet/ledger/objectstore"
+)
+
+// See journal/record-expiry.md.
+const (
+	passInterval      = time.Second
+	heartbeatInterval = 2 * time.Second
+	// leaderTimeout is the age of the heartbeat at which another instance takes over.
+	leaderTimeout = 5 * time.Second
+	// fleetProbeInterval is the mean time between two probes of all followers together.
+	fleetProbeInterval = 2 * time.Second
+	// A follower's interval grows by at most maxProbeIntervalGrowth per probe, up to maxProbeInterval.
+	maxProbeIntervalGrowth = 4
+	maxProbeInterval       = 2 * time.Hour
+	// resignationTimeout bounds the delay of Close while the store is unavailable.
+	resignationTimeout = 2 * time.Second
+)
+
+// electionState is the content of the object that names the leader of one index: the instance that runs its passes.
+type electionState struct {
+	// leaderID is 0 after a resignation.
+	leaderID uint64
+	// heartbeatMicros is the leader's confirmed time. A leader whose clock is behind, and delays the expiry, so looks dead.
+	heartbeatMicros int64
+	// probeCount counts the probes of all followers.
+	probeCount uint64
+}
+
+// candidate is one instance's part in the election.
+//
+// The followers probe the object to detect a dead leader. Each finds the count of the others' probes since its own last one, and sets
+// its interval so that all together probe once per fleetProbeInterval. The request rate so does not depend on the count of instances.
+type candidate struct {
+	*sweeper
+	store *storeio.Client
+	name  string
+	id    uint64
+
+	probeInterval time.Duration
+	// probed is the state after the last probe, at probedAt. heartbeatSeenAt is when its heartbeat was first read.
+	probed                    electionState
+	probedAt, heartbeatSeenAt time.Time
+}
+
+// declaredIndexes has the names of the objects of the instance's candidates.
+type declaredIndexes struct{ names sync.Map }
+
+// DeclareExpiry makes the instance take part in the expiry by index until it is closed.
+func DeclareExpiry(e *engine.Engine, index *catalog.IndexDeclaration) error {
+	s, err := newSweeper(e, index)
+	if err != nil {
+		return err
+	}
+	store := e.GetResolver().Store
+	if store.Tasks.IsDraining() {
+		return failure.ErrClosed
+	}
+	name := e.GetResolver().Partitions.Directory.Names.GetScheduleName(head.GetID("expiry " + index.Table.Name + " " + index.Name))
+	if _, isDeclared := engine.GetExtensionState[declaredIndexes](e).names.LoadOrStore(name, true); isDeclared {
+		return fmt.Errorf("%w: an expiry is already declared for %v", failure.ErrInvalidArgument, index)
+	}
+	c := &candidate{sweeper: s, store: store, name: name, id: max(store.Settings.GetRandom(), 1), probeInterval: fleetProbeInterval}
+	store.Tasks.StartGoroutine(c.runUntilClosed)
+	return nil
+}
+
+func (c *candidate) runUntilClosed(ctx context.Context) {
+	for tasks := c.store.Tasks; !tasks.IsDraining(); {
+		isLeader, err := c.probeLeader(ctx)
+		if isLeader {
+			err = c.runAsLeader(ctx)
+		}
+		c.reportFailure(ctx, err)
+		_ = background.SleepUnless(ctx, c.store.Settings.AddJitter(c.probeInterval), tasks.GetDraining()) // ctx ends only during Close.
+	}
+}
+
+func (c *candidate) reportFailure(ctx context.Context, err error) {
+	if !errors.Is(err, failure.ErrReadOnly) {
+		c.store.Telemetry.ReportFailure(ctx, "expire records", err)
+	}
+}
+
+// updateState stores the result of edit with one conditional PUT, and returns the state that follows the one that edit has received.
+func (c *candidate) updateState(ctx context.Context, edit func(*electionState) bool) (state electionState, isStored bool, err error) {
+	ctx, cancel := context.WithTimeout(ctx, c.store.Settings.OperationTimeout)
+	defer cancel()
+	object, err := c.store.GetObject(ctx, c.name, objectstore.NoETag)
+	if err != nil && !errors.Is(err, objectstore.ErrNotFound) {
+		return state, false, err
+	}
+	if state = decodeState(object.Body); !edit(&state) {
+		return state, false, nil
+	}
+	var e codec.Encoder
+	e.PutUint(state.leaderID)
+	e.PutInt(state.heartbeatMicros)
+	e.PutUint(state.probeCount)
+	e.PutUint(c.store.Settings.GetRandom())
+	object, isStored, err = c.store.SwapObject(ctx, storeio.Swap{Name: c.name, Body: codec.SealEnvelope(codec.KindSchedule, e.Bytes), ExpectedETag: object.ETag})
+	if !isStored {
+		state = decodeState(object.Body)
+	}
+	return state, isStored, err
+}
+
+// decodeState returns the zero state for a missing or damaged object.
+func decodeState(body []byte) electionState {
+	d, err := codec.OpenEnvelope(codec.KindSchedule, body)
+	if err != nil {
+		return electionState{}
+	}
+	return electionState{d.GetUint(), d.GetInt(), d.GetUint()}
+}
+
+func (c *candidate) getConfirmedMicros() int64 {
+	now, _ := c.store.GetConfirmedTime()
+	return now.UnixMicro()
+}
+
+// probeLeader counts a probe, and reports whether the instance has replaced a leader that has resigned or looks dead.
+func (c *candidate) probeLeader(ctx context.Context) (isLeader bool, err error) {
+	state, isStored, err := c.updateState(ctx, func(state *electionState) bool {
+		now := c.getConfirmedMicros()
+		// The monotonic clock ends a heartbeat that is in the future by this instance's clocks.
+		isUnchanged := state.heartbeatMicros == c.probed.heartbeatMicros && time.Since(c.heartbeatSeenAt) > leaderTimeout
+		if state.probeCount++; state.leaderID == 0 || now-state.heartbeatMicros > leaderTimeout.Microseconds() || isUnchanged {
+			state.leaderID, state.heartbeatMicros = c.id, now
+		}
+		return true
+	})
+	if err != nil {
+		return false, err
+	}
+	switch {
+	case !isStored: // Above the rate that one object takes, the count misses probes.
+		c.probeInterval *= 2
+	case !c.probedAt.IsZero() && state.probeCount > c.probed.probeCount:
+		fleetRate := float64(state.probeCount-c.probed.probeCount) / time.Since(c.probedAt).Seconds()
+		c.probeInterval = time.Duration(float64(c.probeInterval) * min(fleetRate*fleetProbeInterval.Seconds(), maxProbeIntervalGrowth))
+	}
+	if state.heartbeatMicros != c.probed.heartbeatMicros {
+		c.heartbeatSeenAt = time.Now()
+	}
+	c.probeInterval, c.probed, c.probedAt = min(max(c.probeInterval, fleetProbeInterval), maxProbeInterval), state, time.Now()
+	return state.leaderID == c.id, nil
+}
+
+// runAsLeader runs passes until one fails, another instance takes over, or Close begins. Heartbeats
+// follow only the rounds that succeed, so an instance that cannot delete does not stay the leader.
+func (c *candidate) runAsLeader(ctx context.Context) error {
+	tasks := c.store.Tasks
+	tasks.BeginTask() // Close waits for the resignation.
+	defer tasks.EndTask()
+	defer c.resignLeadership(ctx)
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	tasks.StartGoroutine(func(context.Context) {
+		defer cancel()
+		select {
+		case <-tasks.GetDraining():
+		case <-ctx.Done():
+		}
+	})
+
+	isLeader, heartbeatAt := true, time.Now()
+	renewLeadership := func() bool {
+		if startedAt := time.Now(); startedAt.Sub(heartbeatAt) >= heartbeatInterval {
+			state, isStored, err := c.updateState(ctx, func(state *electionState) bool {
+				state.heartbeatMicros = c.getConfirmedMicros()
+				return state.leaderID == c.id
+			})
+			if isLeader = err == nil && state.leaderID == c.id; isStored {
+				heartbeatAt = startedAt
+			}
+		}
+		return isLeader
+	}
+	for {
+		startedAt := time.Now()
+		if err := c.runPass(ctx, renewLeadership); err != nil || !isLeader {
+			return err
+		}
+		c.reportFailure(ctx, c.skipErr)
+		if err := background.SleepFor(ctx, passInterval-time.Since(startedAt)); err != nil {
+			return err
+		}
+	}
+}
+
+// resignLeadership saves the successor the wait for leaderTimeout. Its failure has no other effect.
+func (c *candidate) resignLeadership(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, resignationTimeout)
+	defer cancel()
+	_, _, _ = c.updateState(ctx, func(state *electionState) bool {
+		isLeader := state.leaderID == c.id
+		state.leaderID = 0
+		return isLeader
+	})
+}
