@@ -61,7 +61,7 @@ func (s *Session) sealTail(ctx context.Context, p *pin, keys keyrange.Range) err
 	if hasMissed {
 		return errChanged
 	}
-	intents := s.selectUnseenIntents(view, head.Read{Keys: keys, Observed: p.observed})
+	intents := s.getChecker().selectUnseenIntents(view, head.Read{Keys: keys, Observed: p.observed})
 	return background.RunParallel(ctx, len(intents), func(ctx context.Context, index int) error {
 		in := intents[index]
 		status, err := r.Resolver.PushAttemptFrom(ctx, s.findStatusSource(p, in.Attempt), in.Attempt, last.Timestamp)

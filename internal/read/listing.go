@@ -70,11 +70,11 @@ func (r Reader) tryOpenListingSession(ctx context.Context, scan Scan, options Op
 	}
 	if len(s.pins) == 0 || len(s.pins) == 1 && len(s.pins[0].observed) == 0 {
 		// The instant is that of the only GET.
-		if err := s.fixSnapshot(ctx); !errors.Is(err, errChanged) {
+		if err := (snapshotSearch{s}).fixSnapshot(ctx); !errors.Is(err, errChanged) {
 			return s, err
 		}
 	}
-	s.startAdvancingIdleClocks(ctx)
+	snapshotSearch{s}.startAdvancingIdleClocks(ctx)
 	r.Partitions.Maintenance.Layout.RecordRangeRead(scan.Keys) // The cut covers more than the first page.
 	err = r.newCutSearch(ctx, s, options).readAtCut(ctx, func(atCut *Session) error {
 		s = atCut
@@ -85,7 +85,7 @@ func (r Reader) tryOpenListingSession(ctx context.Context, scan Scan, options Op
 		if err := s.checkCut(ctx); err != nil {
 			return err
 		}
-		return s.fixSnapshot(ctx)
+		return (snapshotSearch{s}).fixSnapshot(ctx)
 	})
 	return s, err
 }
@@ -116,23 +116,26 @@ type exclusion struct {
 	minTimestamp uint64
 }
 
+// snapshotSearch selects the snapshot in which the further pages of a listing continue the reads of its session.
+type snapshotSearch struct{ *Session }
+
 // fixSnapshot gives the session a snapshot that has, in the ranges that the session has read,
 // exactly the commits that it has seen. It selects the same ones from every later revision.
-func (s *Session) fixSnapshot(ctx context.Context) error {
+func (s snapshotSearch) fixSnapshot(ctx context.Context) error {
 	if err := s.sealAppends(ctx); err != nil {
 		return err
 	}
 	snapshot := s.coverCommits(ctx)
 	groups := make([][]exclusion, len(s.pins))
 	err := background.RunParallel(ctx, len(s.pins), func(ctx context.Context, index int) (err error) {
-		groups[index], err = s.reader.listExclusions(ctx, s.pins[index], snapshot.Timestamp)
+		groups[index], err = s.listExclusions(ctx, s.pins[index], snapshot.Timestamp)
 		return err
 	})
 	exclusions, floor := slices.Concat(groups...), s.getReadFloor()
 	// The intent in an idle head may commit below the floor of another, where the snapshot would not be readable.
 	isBelowFloor := func(excluded exclusion) bool { return excluded.minTimestamp <= floor }
 	if err == nil && (len(exclusions) > maxListedCount || slices.ContainsFunc(exclusions, isBelowFloor)) {
-		exclusions, err = s.reader.pushExclusions(ctx, exclusions, snapshot.Timestamp)
+		exclusions, err = s.pushExclusions(ctx, exclusions, snapshot.Timestamp)
 	}
 	if err != nil {
 		return err
@@ -149,7 +152,7 @@ func (s *Session) fixSnapshot(ctx context.Context) error {
 }
 
 // getReadFloor returns the highest history floor of the ranges that the session has read.
-func (s *Session) getReadFloor() (floor uint64) {
+func (s snapshotSearch) getReadFloor() (floor uint64) {
 	for _, p := range s.pins {
 		for _, keys := range p.reads {
 			floor = max(floor, p.view.HistoryFloors.GetMinTimestamp(keys, head.FloorFilter{IncludesRecords: true}))
@@ -167,7 +170,7 @@ func addID(ids []tree.TransactionID, id tree.TransactionID) []tree.TransactionID
 
 // coverCommits returns a snapshot with every commit that the session has seen. It names the commits above
 // its timestamp, so that it needs no PUT in one head, and none in several heads that are all being written.
-func (s *Session) coverCommits(ctx context.Context) (snapshot *Snapshot) {
+func (s snapshotSearch) coverCommits(ctx context.Context) (snapshot *Snapshot) {
 	lowest, highest := s.getTimestampBounds()
 	if snapshot, err := s.listCommitsAbove(ctx, lowest); err == nil && len(snapshot.Included) <= maxListedCount {
 		return snapshot
@@ -180,7 +183,7 @@ func (s *Session) coverCommits(ctx context.Context) (snapshot *Snapshot) {
 
 // getTimestampBounds returns the timestamps that a snapshot of the session can have. No version in its
 // heads is above highest. lowest is the lowest of their clocks that is recent and not below a history floor.
-func (s *Session) getTimestampBounds() (lowest, highest uint64) {
+func (s snapshotSearch) getTimestampBounds() (lowest, highest uint64) {
 	pins := slices.DeleteFunc(slices.Clone(s.pins), func(p *pin) bool { return len(p.reads) == 0 }) // An anchor may be only a status object.
 	highest, limit := s.minTimestamp, s.minTimestamp
 	for _, p := range pins {
@@ -197,7 +200,7 @@ func (s *Session) getTimestampBounds() (lowest, highest uint64) {
 }
 
 // startAdvancingIdleClocks starts the PUTs that fixSnapshot will need, so that they overlap the search for a cut. No result depends on them.
-func (s *Session) startAdvancingIdleClocks(ctx context.Context) {
+func (s snapshotSearch) startAdvancingIdleClocks(ctx context.Context) {
 	timestamp, _ := s.getTimestampBounds()
 	for _, p := range s.pins {
 		s.reader.Partitions.Prefetcher.StartAdvancingClock(ctx, p.view, timestamp)
@@ -205,7 +208,7 @@ func (s *Session) startAdvancingIdleClocks(ctx context.Context) {
 }
 
 // listIntentsAbove returns the snapshot at timestamp that includes the committed intents that the session has seen.
-func (s *Session) listIntentsAbove(timestamp uint64) *Snapshot {
+func (s snapshotSearch) listIntentsAbove(timestamp uint64) *Snapshot {
 	snapshot := NewSnapshot(timestamp)
 	for _, p := range s.pins {
 		for _, id := range p.observed {
@@ -216,7 +219,7 @@ func (s *Session) listIntentsAbove(timestamp uint64) *Snapshot {
 }
 
 // listCommitsAbove is listIntentsAbove that includes the versions and range deletions too.
-func (s *Session) listCommitsAbove(ctx context.Context, timestamp uint64) (*Snapshot, error) {
+func (s snapshotSearch) listCommitsAbove(ctx context.Context, timestamp uint64) (*Snapshot, error) {
 	var mutex sync.Mutex
 	snapshot := s.listIntentsAbove(timestamp)
 	includeCommit := func(id tree.TransactionID, committedAt uint64) {
@@ -227,7 +230,7 @@ func (s *Session) listCommitsAbove(ctx context.Context, timestamp uint64) (*Snap
 	return snapshot, background.RunParallel(ctx, len(s.pins), func(ctx context.Context, index int) (err error) {
 		p := s.pins[index]
 		for _, keys := range p.getRanges() {
-			err = errors.Join(err, s.reader.visitCommitsBetween(ctx, partition.Segment{Keys: keys, View: p.view}, timestamp, p.view.MaxCommitTimestamp, includeCommit))
+			err = errors.Join(err, s.visitCommitsBetween(ctx, partition.Segment{Keys: keys, View: p.view}, timestamp, p.view.MaxCommitTimestamp, includeCommit))
 		}
 		return err
 	})
@@ -241,7 +244,7 @@ func (s *Snapshot) includeCommit(id tree.TransactionID, timestamp uint64) {
 
 // listExclusions advances the clocks of p's reads to timestamp. It returns the writers
 // there that p lacks, or has as pending, and that those clocks do not keep above timestamp.
-func (r Reader) listExclusions(ctx context.Context, p *pin, timestamp uint64) (exclusions []exclusion, err error) {
+func (s snapshotSearch) listExclusions(ctx context.Context, p *pin, timestamp uint64) (exclusions []exclusion, err error) {
 	addSegment := func(segment partition.Segment) error {
 		for _, in := range selectIntents(segment.View, segment.Keys) {
 			if in.MinTimestamp <= timestamp && p.statuses[in.ID].State == head.StatePending {
@@ -249,7 +252,7 @@ func (r Reader) listExclusions(ctx context.Context, p *pin, timestamp uint64) (e
 			}
 		}
 		// A commit that is not a version, a range deletion or an intent in p is above p's clock.
-		return r.visitCommitsBetween(ctx, segment, p.view.Clock, timestamp, func(id tree.TransactionID, committedAt uint64) {
+		return s.visitCommitsBetween(ctx, segment, p.view.Clock, timestamp, func(id tree.TransactionID, committedAt uint64) {
 			if !slices.Contains(p.observed, id) {
 				exclusions = append(exclusions, exclusion{head.Attempt{ID: id}, committedAt})
 			}
@@ -258,7 +261,7 @@ func (r Reader) listExclusions(ctx context.Context, p *pin, timestamp uint64) (e
 	for _, keys := range p.getRanges() {
 		pinned := partition.Segment{Keys: keys, View: p.view}
 		if err = addSegment(pinned); err == nil && p.view.Clock < timestamp {
-			err = r.advanceClocks(ctx, pinned, timestamp, addSegment)
+			err = s.reader.advanceClocks(ctx, pinned, timestamp, addSegment)
 		}
 		if err != nil {
 			return nil, err
@@ -268,7 +271,7 @@ func (r Reader) listExclusions(ctx context.Context, p *pin, timestamp uint64) (e
 }
 
 // visitCommitsBetween calls visit for each version and range deletion in segment with a timestamp in (lower, upper].
-func (r Reader) visitCommitsBetween(ctx context.Context, segment partition.Segment, lower, upper uint64, visit func(id tree.TransactionID, timestamp uint64)) error {
+func (s snapshotSearch) visitCommitsBetween(ctx context.Context, segment partition.Segment, lower, upper uint64, visit func(id tree.TransactionID, timestamp uint64)) error {
 	view, historyKeys := segment.View, head.GetHistoryRange(segment.Keys)
 	if view.MaxCommitTimestamp <= lower {
 		return nil
@@ -279,7 +282,7 @@ func (r Reader) visitCommitsBetween(ctx context.Context, segment partition.Segme
 		}
 	}
 	window := tree.Window{MinTimestamp: lower + 1, EndTimestamp: upper + 1}
-	sources := newVersionMerger(ctx, r.Partitions.Objects, segment, historyKeys, tree.ScanOptions{Window: window})
+	sources := newVersionMerger(ctx, s.reader.Partitions.Objects, segment, historyKeys, tree.ScanOptions{Window: window})
 	defer sources.closeScanners()
 	for _, source := range sources.streams {
 		for {
@@ -299,13 +302,13 @@ func (r Reader) visitCommitsBetween(ctx context.Context, segment partition.Segme
 }
 
 // pushExclusions pushes the pending attempts past timestamp, and returns the exclusions that remain necessary.
-func (r Reader) pushExclusions(ctx context.Context, exclusions []exclusion, timestamp uint64) ([]exclusion, error) {
+func (s snapshotSearch) pushExclusions(ctx context.Context, exclusions []exclusion, timestamp uint64) ([]exclusion, error) {
 	err := background.RunParallel(ctx, len(exclusions), func(ctx context.Context, index int) error {
 		excluded := &exclusions[index]
 		if excluded.attempt.PrimaryKey == "" {
 			return nil
 		}
-		status, err := r.Resolver.PushAttempt(ctx, excluded.attempt, timestamp)
+		status, err := s.reader.Resolver.PushAttempt(ctx, excluded.attempt, timestamp)
 		if status.IsPresumed {
 			return nil // It may have committed, so it stays in the list.
 		}

@@ -52,9 +52,7 @@ type Session struct {
 	isReadOnly bool
 	// includesRecords means that the session returns idempotency records.
 	includesRecords bool
-	// isAwaited, if set, restricts validation to the keys whose changes end a wait.
-	isAwaited func(key string) bool
-	snapshot  *Snapshot
+	snapshot        *Snapshot
 	// minTimestamp is Options.MinTimestamp.
 	minTimestamp uint64
 	// cut, if set, is the instant whose state the session tries to read.

@@ -5,8 +5,6 @@ import (
 	"errors"
 	"slices"
 
-	"github.com/nuvola-fleet/ledger/internal/base/background"
-	"github.com/nuvola-fleet/ledger/internal/base/failure"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
 	"github.com/nuvola-fleet/ledger/internal/format/tree"
@@ -123,7 +121,7 @@ func (s *Session) runSecondPass(ctx context.Context) error {
 	if s.cut == nil && len(pins) > 0 && s.hasReadOnlyEarlierVersions() {
 		return nil
 	}
-	return s.checkPins(ctx, pins, freshness)
+	return s.getChecker().checkPins(ctx, pins, freshness)
 }
 
 // planSecondPass returns the pins to check, and accepts the GETs that follow every commit that the session has seen.
@@ -146,76 +144,5 @@ func (s *Session) requireAfterReads() (freshness partition.Freshness) {
 
 // AreReadsCurrent reports whether the reads are unchanged in heads that freshness accepts.
 func (s *Session) AreReadsCurrent(ctx context.Context, freshness partition.Freshness) (bool, error) {
-	return classifyCheck(s.checkPins(ctx, s.pins, freshness))
-}
-
-func (s *Session) checkPins(ctx context.Context, pins []*pin, freshness partition.Freshness) error {
-	return background.RunParallel(ctx, len(pins), func(ctx context.Context, index int) error {
-		return s.checkReads(ctx, pins[index].getReads(), freshness)
-	})
-}
-
-func (s *Session) checkReads(ctx context.Context, reads []head.Read, freshness partition.Freshness) error {
-	return background.RunParallel(ctx, len(reads), func(ctx context.Context, index int) error {
-		return s.checkParts(ctx, reads[index], freshness, func(*partition.View, keyrange.Range) {})
-	})
-}
-
-// checkParts checks read in each head that owns a part of it, and passes the unchanged parts to visit.
-func (s *Session) checkParts(ctx context.Context, read head.Read, freshness partition.Freshness, visit func(*partition.View, keyrange.Range)) error {
-	for isDone := false; !isDone; {
-		view, err := s.reader.Partitions.LoadExtent(ctx, head.NewExtent(read.Keys), freshness)
-		if err != nil {
-			return err
-		}
-		err = s.reader.Partitions.ReadTrees(ctx, view, read.Keys.Start, func(view *partition.View) error {
-			err := s.checkRead(ctx, view, read)
-			if err == nil {
-				visit(view, read.Keys.IntersectRange(view.Keys))
-				isDone, read.Keys.Start = view.Keys.ContainsRange(read.Keys), view.Keys.End
-			}
-			return err
-		})
-		if err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-// selectUnseenIntents returns the other attempts' intents in view whose writes read has not returned.
-func (s *Session) selectUnseenIntents(view *partition.View, read head.Read) []*head.Intent {
-	return slices.DeleteFunc(selectIntents(view, read.Keys), func(in *head.Intent) bool {
-		return in.ID == s.own || slices.Contains(read.Observed, in.ID)
-	})
-}
-
-// checkRead returns errChanged if view shows a commit that read did not see. It
-// repeats status lookups, because a commit changes only the status object.
-func (s *Session) checkRead(ctx context.Context, view *partition.View, read head.Read) error {
-	if _, violated := view.FindViolatedFence(s.Fences); violated {
-		return failure.ErrFenced
-	}
-	read.Keys = read.Keys.IntersectRange(view.Keys)
-	intents, hasChanged := s.selectUnseenIntents(view, read), view.HasChanged
-	if s.isAwaited != nil {
-		hasChanged = func(ctx context.Context, source tree.Source, read head.Read) (bool, error) {
-			return view.HasSelectedChange(ctx, source, read, s.isAwaited)
-		}
-		intents = slices.DeleteFunc(intents, func(in *head.Intent) bool { return !in.HasSelectedWriteIn(read.Keys, s.isAwaited) })
-	}
-	return background.RunParallel(ctx, len(intents)+1, func(ctx context.Context, index int) (err error) {
-		var changed bool
-		if index == len(intents) {
-			changed, err = hasChanged(ctx, s.reader.Partitions.Objects, read)
-		} else {
-			var status head.Status
-			status, err = s.reader.Resolver.GetStatus(ctx, view, &intents[index].Owner)
-			changed = status.State == head.StateCommitted || errors.Is(err, partition.ErrIntentOutdated)
-		}
-		if changed {
-			return errChanged
-		}
-		return err
-	})
+	return classifyCheck(s.getChecker().checkPins(ctx, s.pins, freshness))
 }

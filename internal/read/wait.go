@@ -135,14 +135,14 @@ func (w *Wait) validateReads(ctx context.Context, steps partition.StepRunner, is
 // renewReads returns errChanged if a read of w is stale. Otherwise it moves the reads to the checked revisions, and
 // cuts them at the bounds of their heads. Splits, and the changes that w ignores, then cause no further notification.
 func (w *Wait) renewReads(ctx context.Context, freshness partition.Freshness) error {
-	s, reads := &Session{reader: NewReader(w.resolver), Fences: w.fences, isAwaited: w.isAwaited}, w.reads
+	checker, reads := readChecker{reader: NewReader(w.resolver), fences: w.fences, isAwaited: w.isAwaited}, w.reads
 	groups := make([][]head.Read, len(reads))
 	var hasPendingIntent atomic.Bool
 	err := background.RunParallel(ctx, len(reads), func(ctx context.Context, index int) error {
 		read := reads[index]
-		return s.checkParts(ctx, read, freshness, func(view *partition.View, keys keyrange.Range) {
+		return checker.checkParts(ctx, read, freshness, func(view *partition.View, keys keyrange.Range) {
 			part := head.Read{Keys: keys.CloneBounds(), Revision: max(read.Revision, view.Revision), Observed: read.Observed}
-			if groups[index] = append(groups[index], part); slices.ContainsFunc(s.selectUnseenIntents(view, part), func(in *head.Intent) bool {
+			if groups[index] = append(groups[index], part); slices.ContainsFunc(checker.selectUnseenIntents(view, part), func(in *head.Intent) bool {
 				return in.HasSelectedWriteIn(keys, w.isAwaited)
 			}) {
 				hasPendingIntent.Store(true)

@@ -64,10 +64,8 @@ type attempt struct {
 	// hasWaitTimedOut means that a context from limitWait has reached its deadline.
 	hasWaitTimedOut atomic.Bool
 	// maxWallTime is the highest known wall time at the start of the flip, or else of the attempt.
-	maxWallTime uint64
-	// oracleVersion is that of the fence in listFences.
-	oracleVersion uint64
-	minTimestamp  atomicmax.Uint64
+	maxWallTime  uint64
+	minTimestamp atomicmax.Uint64
 
 	mutex sync.Mutex
 	// prewritten has every part that may have an intent.
@@ -79,7 +77,7 @@ func (c *call) newAttempt() *attempt {
 	// The limit bounds how long the intents block others if this instance dies.
 	expiry := min(c.store.GetDelay(policy.Timeout(max(c.expiry, c.getMinExpiry()))), max(policy.MaxIntentExpiry, c.Settings.IntentExpiry))
 	a := &attempt{dependencies: c.dependencies, call: c, owner: head.Owner{Priority: c.priority, Expiry: uint64(expiry.Microseconds())}}
-	a.conditionFreshness = c.freshness
+	a.lease.attempt, a.conditionFreshness = a, c.freshness
 	a.maxWallTime = c.partitions.GetMaxWallMicros()
 	a.minTimestamp.RaiseValue(c.maxAcknowledged.GetValue() + 1)
 	if c.Settings.FillRandom(a.owner.ID[:]); c.queue.key != "" && c.queue.race.hasTicket {
@@ -101,7 +99,7 @@ func (a *attempt) newRequest(ctx context.Context, kind head.RequestKind, p *part
 		Owner: a.owner, Reads: p.reads, Writes: slices.Clone(p.writes), Locks: p.locks, Fences: a.call.fences, IsStackable: p.isStackable,
 	}
 	if len(p.writes) > 0 {
-		request.Fences = a.listFences()
+		request.Fences = a.call.listFences()
 	}
 	return request, a.uploadValues(ctx, p.view, request)
 }
@@ -116,11 +114,11 @@ func (a *attempt) newSubmission(request *head.Request) *partition.Submission {
 }
 
 // explainOutcome returns nil if a request took effect, and otherwise the reason.
-func (a *attempt) explainOutcome(outcome head.Outcome) error {
+func (c *call) explainOutcome(outcome head.Outcome) error {
 	rejection := outcome.Rejection
 	switch {
 	case outcome.Code == head.CodeOverloaded:
-		a.Telemetry.CountEvent(telemetry.CommitOverloaded)
+		c.Telemetry.CountEvent(telemetry.CommitOverloaded)
 		return fmt.Errorf("%w: a partition is overloaded", failure.ErrRetryable)
 	case outcome.Code == head.CodeWrongRange:
 		return &retryError{cause: telemetry.RetrySplit}
@@ -130,7 +128,7 @@ func (a *attempt) explainOutcome(outcome head.Outcome) error {
 		return &ConditionError{Key: rejection.Key, Err: failure.ErrKeyExists}
 	case rejection.Reason == head.ReasonConditionFailed:
 		return &ConditionError{Key: rejection.Key, Err: fmt.Errorf("%w: %s", failure.ErrConditionFailed, rejection.Message)}
-	case rejection.Reason == head.ReasonAppendOrder || rejection.Reason == head.ReasonValueExpired || a.isFencedByOracle(rejection):
+	case rejection.Reason == head.ReasonAppendOrder || rejection.Reason == head.ReasonValueExpired || c.isFencedByOracle(rejection):
 		return &retryError{cause: telemetry.RetryAborted, reason: rejection.Reason}
 	case rejection == head.ReadOnlyRejection:
 		return failure.ErrReadOnly

@@ -88,7 +88,7 @@ func (a *attempt) waitOrAbort(ctx context.Context, p *part, blockers []conflict.
 	isOlder := func(b conflict.Blocker) bool { return b.IsPending() && b.HasPriorityOver(&a.owner) }
 	hasIntents := a.repair != nil || a.retained != nil || slices.ContainsFunc(a.plan.prewrites, func(other *part) bool { return other.span != p.span })
 	if hasIntents {
-		a.announceWait(blockers)
+		a.lease.announceWait(blockers)
 	}
 	mayBeOvertaken := wasBlocked || hasIntents && slices.ContainsFunc(blockers, conflict.Blocker.IsPending)
 	if mayBeOvertaken && !p.sharesPutWithBlockers(blockers) && p.view.FindIntent(a.owner.ID) == nil && !slices.ContainsFunc(blockers, isOlder) {
@@ -97,7 +97,7 @@ func (a *attempt) waitOrAbort(ctx context.Context, p *part, blockers []conflict.
 		}
 	}
 	if p.isCommit && len(a.prewritten) > 0 {
-		defer a.startRenewing(a.getRenewalAge())()
+		defer a.lease.startRenewing(a.lease.getRenewalAge())()
 	}
 	a.lease.waitCount.Add(1)
 	defer a.lease.waitCount.Add(-1)

@@ -34,7 +34,7 @@ func (a *attempt) commitItems(ctx context.Context, t *Transaction, all items) er
 	defer a.withdrawConditionalCommit()
 
 	var commit *head.Request
-	err := a.runBeforeCommit(ctx, func(ctx context.Context) (err error) {
+	err := a.call.runBeforeCommit(ctx, func(ctx context.Context) (err error) {
 		if err = a.consultOracle(ctx); err == nil {
 			err = a.choosePlan(ctx, t, all)
 		}
@@ -66,7 +66,7 @@ func (a *attempt) validateAttempt(ctx context.Context, commit *head.Request) err
 			return err
 		}
 	}
-	if err := a.applyOracleBounds(ctx, commit); err != nil {
+	if err := a.call.applyOracleBounds(ctx, commit, a.statusView.Clock); err != nil {
 		return err
 	}
 	return a.checkTimeToCommit(ctx)
@@ -87,7 +87,7 @@ func (a *attempt) sendCommit(ctx context.Context, commit *head.Request) error {
 	}
 	submission.JoinTrace(ctx)
 	submission.SendRequest(a.statusView)
-	if a.passTurn(); len(a.plan.prewrites) > 0 && a.call.queue.race.hasPrewrites {
+	if a.turn.passTurn(a.call); len(a.plan.prewrites) > 0 && a.call.queue.race.hasPrewrites {
 		a.lastPrewriteDuration.Store(int64(time.Since(a.lease.startedAt)))
 	}
 	result, err := a.waitForCommit(ctx, submission)
@@ -99,7 +99,7 @@ func (a *attempt) sendCommit(ctx context.Context, commit *head.Request) error {
 	}
 	a.statusView, a.status = result.View, result.Status
 	a.state = getStateAfterCommit(result.Outcome, submission.MayApply(), submission.MayReplaceRequest(result))
-	return a.settleOutcome(ctx, a.explainOutcome(result.Outcome))
+	return a.settleOutcome(ctx, a.call.explainOutcome(result.Outcome))
 }
 
 // waitForCommit is waitForOutcome for the Commit. One that may wait for others in a key's queue leaves time for an Abort.

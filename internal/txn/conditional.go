@@ -23,14 +23,14 @@ type conditionalCommit struct {
 
 // divideItems returns a target if all is a small transaction that writes one indirect
 // head and, by the directory, one other. It sends no GET of a head.
-func (a *attempt) divideItems(ctx context.Context, all items) (target delivery.IndirectHead, primary, other *part) {
-	if !a.Settings.EarlyCommit || a.Settings.DedicatedStatus || a.call.isLocking || a.turn.isGranted() || a.call.ordersAppends || len(all.writes) > policy.MaxSmallCount ||
+func (s statusSelector) divideItems(ctx context.Context, all items) (target delivery.IndirectHead, primary, other *part) {
+	if !s.Settings.EarlyCommit || s.Settings.DedicatedStatus || s.isLocking || s.ordersAppends || len(all.writes) > policy.MaxSmallCount ||
 		slices.ContainsFunc(all.writes, func(write head.Write) bool { return write.IsRangeDeletion() }) ||
-		slices.ContainsFunc(all.writes, func(write head.Write) bool { return len(write.Value) > a.Settings.MaxInlineValueSize }) {
+		slices.ContainsFunc(all.writes, func(write head.Write) bool { return len(write.Value) > s.Settings.MaxInlineValueSize }) {
 		return nil, nil, nil
 	}
 	for index := 0; index < len(all.writes) && target == nil; index++ {
-		target = a.partitions.Planner.FindIndirectHead(ctx, all.writes[index].GetRoutingKey())
+		target = s.partitions.Planner.FindIndirectHead(ctx, all.writes[index].GetRoutingKey())
 	}
 	if target == nil {
 		return nil, nil, nil
@@ -43,10 +43,10 @@ func (a *attempt) divideItems(ctx context.Context, all items) (target delivery.I
 			other.addItem(all, index, keys)
 		}
 	}
-	if len(other.writes) == 0 || other.span.OverlapsRange(target.GetKeys()) || len(a.partitions.Directory.ListNextStarts(other.span, false, 1)) > 0 {
+	if len(other.writes) == 0 || other.span.OverlapsRange(target.GetKeys()) || len(s.partitions.Directory.ListNextStarts(other.span, false, 1)) > 0 {
 		return nil, nil, nil
 	}
-	if a.mayPreferOther(ctx, *primary, *other) || a.hasContendedWrite(other) || slices.ContainsFunc(other.writes, isAppend) {
+	if s.mayPreferOther(ctx, *primary, *other) || s.hasContendedWrite(other) || slices.ContainsFunc(other.writes, isAppend) {
 		return nil, nil, nil
 	}
 	if slices.ContainsFunc(other.writes, isAddOrMerge) && !slices.ContainsFunc(primary.writes, isAddOrMerge) {
@@ -56,15 +56,18 @@ func (a *attempt) divideItems(ctx context.Context, all items) (target delivery.I
 }
 
 // mayPreferOther reports whether, by the cached heads, selectPrimary may prefer other to the indirect primary.
-func (a *attempt) mayPreferOther(ctx context.Context, primary, other part) bool {
-	primary.view, other.view = a.partitions.FindCachedHead(ctx, primary.span.Start), a.partitions.FindCachedHead(ctx, other.span.Start)
-	return other.view != nil && (a.partitions.Planner.IsIndirect(other.view) || a.hasBusyWrite(&other) || primary.view != nil && countPrecedents(&other, []*part{&primary, &other}) >= policy.MinPrecedentCount)
+func (s statusSelector) mayPreferOther(ctx context.Context, primary, other part) bool {
+	primary.view, other.view = s.partitions.FindCachedHead(ctx, primary.span.Start), s.partitions.FindCachedHead(ctx, other.span.Start)
+	return other.view != nil && (s.partitions.Planner.IsIndirect(other.view) || s.hasBusyWrite(&other) || primary.view != nil && countPrecedents(&other, []*part{&primary, &other}) >= policy.MinPrecedentCount)
 }
 
 // planConditionalCommit sends a conditional Commit if all allows one, and then returns the parts. If the
 // heads turn out to have changed, it withdraws that Commit, which cannot apply without its Prewrite.
 func (a *attempt) planConditionalCommit(ctx context.Context, all items) (parts []*part, err error) {
-	target, primary, other := a.divideItems(ctx, all)
+	if a.turn.isGranted() {
+		return nil, nil
+	}
+	target, primary, other := a.getStatusSelector().divideItems(ctx, all)
 	if target == nil || a.call.oracle.isBounded {
 		return nil, nil
 	}
@@ -72,7 +75,7 @@ func (a *attempt) planConditionalCommit(ctx context.Context, all items) (parts [
 	a.conditional = &conditionalCommit{prewriteID: a.partitions.NewRequestID()}
 	a.conditional.ConditionalCommit = target.SendConditionalCommit(&head.Request{
 		Kind: head.KindCommit, BaseRevision: a.owner.BaseRevision, RoutingKey: a.owner.PrimaryKey, Span: primary.span,
-		Owner: a.owner, Reads: primary.reads, Writes: primary.writes, Fences: a.listFences(),
+		Owner: a.owner, Reads: primary.reads, Writes: primary.writes, Fences: a.call.listFences(),
 		Timestamp: a.Settings.GetWallMicros(), MinTimestamp: a.minTimestamp.GetValue(), MaxTimestamp: head.MaxTimestamp,
 		Prerequisite: head.Prerequisite{RoutingKey: other.span.Start, RequestID: a.conditional.prewriteID},
 	})
@@ -112,7 +115,7 @@ func (a *attempt) withdrawConditionalCommit() {
 // does in a congested head, where a timeout would otherwise leave the outcome unknown.
 func (a *attempt) prewritePrerequisite(ctx context.Context, p *part) error {
 	inserted := selectAbsenceChecks(p.writes)
-	if a.store.IsCongested(a.partitions.GetHeadName(p.view.Keys.Start)) || a.checkAbsence(ctx, p.view, inserted, 0) != nil {
+	if a.store.IsCongested(a.partitions.GetHeadName(p.view.Keys.Start)) || a.call.checkAbsence(ctx, p.view, inserted, 0) != nil {
 		return a.prewritePart(ctx, p)
 	}
 	request, err := a.newRequest(ctx, head.KindPrewrite, p, p.view.Revision)
@@ -134,5 +137,5 @@ func (a *attempt) prewritePrerequisite(ctx context.Context, p *part) error {
 	if result.Code == head.CodeWrongRange && !submission.MayApply() || result.Rejection.Reason != head.ReasonNone {
 		a.state = stateUncommitted
 	}
-	return a.explainOutcome(result.Outcome)
+	return a.call.explainOutcome(result.Outcome)
 }

@@ -51,25 +51,6 @@ func (a *attempt) recordContendedKeys(blockers []conflict.Blocker, parts ...*par
 	return isPrewriteContended && !c.hasReplanned && !c.isLocking && a.repair == nil && !a.owner.IsWide() && !a.turn.isGranted() && !a.hasContendedWrite(a.plan.commit)
 }
 
-// hasOverwrittenKey reports whether p writes a key that has just had two versions.
-func (a *attempt) hasOverwrittenKey(p *part) bool {
-	minTimestamp := a.maxWallTime - uint64(a.store.GetDelay(policy.RecentCommitAge).Microseconds())
-	return len(p.view.History) > 0 && slices.ContainsFunc(p.writes, func(write head.Write) bool {
-		return !write.IsAbsenceCheck() && slices.ContainsFunc(tree.SelectEntries(p.view.History, head.GetHistoryRange(keyrange.ForKey(write.Key))),
-			func(superseded tree.Entry) bool {
-				return superseded.Timestamp > minTimestamp && superseded.EndTimestamp != 0
-			})
-	})
-}
-
-// hasBusyWrite is hasOverwrittenKey that also reports a rewrite of a key that a closure has just rewritten.
-func (a *attempt) hasBusyWrite(p *part) bool {
-	t := a.call.queue.lastRun
-	return a.hasOverwrittenKey(p) || t != nil && slices.ContainsFunc(t.readEntries, func(entry tree.Entry) bool {
-		return a.isRecentRewrite(&entry) && len(t.writes[entry.Key]) > 0 && p.span.ContainsKey(entry.Key)
-	})
-}
-
 // isRacingWithoutTurn reports whether t has too many reads for a turn, and rewrites a key that a closure has just rewritten.
 // Through a combiner alone it would lose to each conflicting call that is retrying, because those send their own PUTs.
 func (d *dependencies) isRacingWithoutTurn(t *Transaction) bool {

@@ -46,23 +46,23 @@ func (c *call) getContendedCommitTime(ctx context.Context) time.Duration {
 }
 
 // runBeforeCommit calls run. In an overload, or close to the deadline, it ends that once too little time remains for the Commit.
-func (a *attempt) runBeforeCommit(ctx context.Context, run func(context.Context) error) error {
+func (c *call) runBeforeCommit(ctx context.Context, run func(context.Context) error) error {
 	refusal := overload.ErrShed
-	if !a.Overload.HasMetOverload() && !a.store.WasThrottled() {
-		if refusal = failure.ErrDeadlineNear; getRemainingTime(ctx) > policy.PrewriteRoundTrips*a.store.GetRoundTrip() {
+	if !c.Overload.HasMetOverload() && !c.store.WasThrottled() {
+		if refusal = failure.ErrDeadlineNear; getRemainingTime(ctx) > policy.PrewriteRoundTrips*c.store.GetRoundTrip() {
 			return run(ctx)
 		}
 	}
 	// Half of the time is always left to run, whose GETs correct an outdated estimate.
-	reserved := min(a.store.EstimateWriteTime("", false), getRemainingTime(ctx)/2)
+	reserved := min(c.store.EstimateWriteTime("", false), getRemainingTime(ctx)/2)
 	runContext, cancel := context.WithTimeout(ctx, getRemainingTime(ctx)-reserved)
 	defer cancel()
 	err := run(runContext)
 	if !errors.Is(err, context.DeadlineExceeded) || ctx.Err() != nil {
 		return err
 	}
-	a.Telemetry.CountEvent(telemetry.CommitOverloaded)
-	cause := a.store.ExplainTimeout(err, a.call.startedAt).Error() // Not wrapped, because ctx has not ended.
+	c.Telemetry.CountEvent(telemetry.CommitOverloaded)
+	cause := c.store.ExplainTimeout(err, c.startedAt).Error() // Not wrapped, because ctx has not ended.
 	return fmt.Errorf("%w, and too little time remains for the commit: %s", refusal, cause)
 }
 
@@ -93,6 +93,6 @@ func (a *attempt) waitForAbort(ctx context.Context, cause error) {
 }
 
 // prioritizeHead gives the requests for the head at start priority until unmark is called.
-func (a *attempt) prioritizeHead(ctx context.Context, start string) (unmark func()) {
-	return a.Overload.Objects.PrioritizeObject(a.partitions.GetHeadName(start), getRemainingTime(ctx))
+func (d *dependencies) prioritizeHead(ctx context.Context, start string) (unmark func()) {
+	return d.Overload.Objects.PrioritizeObject(d.partitions.GetHeadName(start), getRemainingTime(ctx))
 }

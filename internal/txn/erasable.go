@@ -14,16 +14,16 @@ import (
 //   - The intents in other heads name no index value.
 func (t *Transaction) MarkErasable() { t.isErasable = true }
 
-func (a *attempt) isErasable() bool {
-	return a.call.queue.lastRun != nil && a.call.queue.lastRun.isErasable
+func (c *call) isErasable() bool {
+	return c.queue.lastRun != nil && c.queue.lastRun.isErasable
 }
 
 // confirmErasableReads follows the choice of a base revision, and precedes the Prewrite.
-func (a *attempt) confirmErasableReads(ctx context.Context) error {
-	if !a.isErasable() || a.call.queue.lastRun.isSpeculative {
+func (c *call) confirmErasableReads(ctx context.Context) error {
+	if !c.isErasable() || c.queue.lastRun.isSpeculative {
 		return nil
 	}
-	isCurrent, err := a.call.queue.lastRun.session.AreReadsCurrent(ctx, a.partitions.RequireFresh())
+	isCurrent, err := c.queue.lastRun.session.AreReadsCurrent(ctx, c.partitions.RequireFresh())
 	if err == nil && !isCurrent {
 		return &retryError{cause: telemetry.RetryStaleRead}
 	}

@@ -14,6 +14,7 @@ import (
 
 // lease is what an attempt needs to show that it is alive. See package conflict.
 type lease struct {
+	attempt *attempt
 	// waitCount counts its waits for blockers. hasProgress means that a request has had an outcome since renewedAt.
 	waitCount   atomic.Int32
 	hasProgress atomic.Bool
@@ -43,25 +44,25 @@ func (a *attempt) startLease(parts []*part) {
 }
 
 // announceWait records a hold if one of blockers is younger, and has not been told by an earlier hold.
-func (a *attempt) announceWait(blockers []conflict.Blocker) {
-	a.lease.mutex.Lock()
-	defer a.lease.mutex.Unlock()
+func (l *lease) announceWait(blockers []conflict.Blocker) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
 	if slices.ContainsFunc(blockers, func(b conflict.Blocker) bool {
-		return b.IsPending() && a.owner.HasPriorityOver(&b.Owner) && b.CreatedAt > a.lease.holdTime
+		return b.IsPending() && l.attempt.owner.HasPriorityOver(&b.Owner) && b.CreatedAt > l.holdTime
 	}) {
-		a.renewLeaseLocked()
+		l.renewLeaseLocked()
 	}
 }
 
-func (a *attempt) renewLeaseLocked() {
-	a.lease.holdTime, a.lease.renewedAt = a.store.GetConvergentMicros(), time.Now()
-	a.lease.hasProgress.Store(false)
-	a.startStatusRequest(head.KindHold, a.owner.Attempt, a.statusView)
+func (l *lease) renewLeaseLocked() {
+	l.holdTime, l.renewedAt = l.attempt.store.GetConvergentMicros(), time.Now()
+	l.hasProgress.Store(false)
+	l.attempt.startStatusRequest(head.KindHold, l.attempt.owner.Attempt, l.attempt.statusView)
 }
 
 // getRenewalAge leaves a Hold time to arrive before the first lease expires, or the watermark passes.
-func (a *attempt) getRenewalAge() time.Duration {
-	return a.store.GetDelay(policy.Timeout(min(a.getMinExpiry(), a.statusView.Load.GetResultRetention(a.Settings)) / 2))
+func (l *lease) getRenewalAge() time.Duration {
+	return l.attempt.store.GetDelay(policy.Timeout(min(l.attempt.getMinExpiry(), l.attempt.statusView.Load.GetResultRetention(l.attempt.Settings)) / 2))
 }
 
 func (d *dependencies) getMinExpiry() time.Duration {
@@ -73,25 +74,25 @@ func (d *dependencies) getMinExpiry() time.Duration {
 
 // startRenewing renews the lease, first when that is maxAge old, until stop is called. The hold also exempts the attempt from the
 // watermark. An attempt that is stuck, on an unreachable head or in application code, does not renew, and so frees its other keys.
-func (a *attempt) startRenewing(maxAge time.Duration) (stop func()) {
-	a.lease.mutex.Lock()
-	defer a.lease.mutex.Unlock()
+func (l *lease) startRenewing(maxAge time.Duration) (stop func()) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
 	var timer *time.Timer
-	timer = time.AfterFunc(maxAge-time.Since(a.lease.renewedAt), func() {
-		a.lease.mutex.Lock()
-		defer a.lease.mutex.Unlock()
+	timer = time.AfterFunc(maxAge-time.Since(l.renewedAt), func() {
+		l.mutex.Lock()
+		defer l.mutex.Unlock()
 		if timer == nil {
 			return
 		}
-		if a.lease.holdTime == 0 || a.lease.hasProgress.Load() || a.lease.waitCount.Load() > 0 {
-			a.renewLeaseLocked()
+		if l.holdTime == 0 || l.hasProgress.Load() || l.waitCount.Load() > 0 {
+			l.renewLeaseLocked()
 		}
-		age := time.Duration(a.store.GetConvergentMicros()-a.owner.CreatedAt) * time.Microsecond
-		timer.Reset(policy.GetLeaseDuration(time.Duration(a.owner.Expiry)*time.Microsecond, age) / 2)
+		age := time.Duration(l.attempt.store.GetConvergentMicros()-l.attempt.owner.CreatedAt) * time.Microsecond
+		timer.Reset(policy.GetLeaseDuration(time.Duration(l.attempt.owner.Expiry)*time.Microsecond, age) / 2)
 	})
 	return func() {
-		a.lease.mutex.Lock()
-		defer a.lease.mutex.Unlock()
+		l.mutex.Lock()
+		defer l.mutex.Unlock()
 		timer.Stop()
 		timer = nil
 	}

@@ -40,7 +40,7 @@ func (a *attempt) acquireLocks(ctx context.Context) error {
 	a.owner.PrimaryKey = getUnwrittenPrimaryKey(a.owner.PrimaryKey, a.statusView)
 	a.Telemetry.CountEvent(telemetry.CommitLocked)
 	a.startLease(parts)
-	defer a.startRenewing(0)()
+	defer a.lease.startRenewing(0)()
 	if err := a.prewriteParts(ctx, parts); err != nil {
 		return err
 	}
@@ -61,7 +61,7 @@ func (a *attempt) waitForPredecessors(ctx context.Context) error {
 		if err := a.resolver.LoadStatuses(ctx, blockers); err != nil {
 			return err
 		}
-		a.announceWait(blockers)
+		a.lease.announceWait(blockers)
 		err := a.resolver.WaitForBlockers(ctx, &a.owner, blockers)
 		if err != nil || !slices.ContainsFunc(blockers, func(b conflict.Blocker) bool { return b.HasPriorityOver(&a.owner) }) {
 			return err // Only an older attempt can have written after the locks were placed.

@@ -19,6 +19,8 @@ type oracleUse struct {
 	isBounded bool
 	bounds    oracle.Bounds
 	loadCount int
+	// version is that of the fence in listFences.
+	version uint64
 }
 
 // consultOracle must precede the requests of each run. It sends no request unless a head has shown a new snapshot.
@@ -33,42 +35,42 @@ func (a *attempt) consultOracle(ctx context.Context) (err error) {
 		version, floor, isCurrent = a.partitions.Oracle.GetEndedVersion()
 		use.isBounded = !isCurrent || use.loadCount > maxOracleLoadCount
 	}
-	a.oracleVersion = version
+	use.version = version
 	a.minTimestamp.RaiseValue(floor + 1)
 	return a.partitions.WaitForOracleFloor(ctx, floor)
 }
 
 // listFences returns the fences that a request with writes declares.
-func (a *attempt) listFences() []head.Fence {
-	if a.call.oracle.isBounded {
-		return a.call.fences
+func (c *call) listFences() []head.Fence {
+	if c.oracle.isBounded {
+		return c.fences
 	}
-	return append(slices.Clip(a.call.fences), head.NewOracleFence(a.oracleVersion))
+	return append(slices.Clip(c.fences), head.NewOracleFence(c.oracle.version))
 }
 
 // isFencedByOracle reports whether rejection may be due to the fence of listFences. If another one is violated too, the retry finds that.
-func (a *attempt) isFencedByOracle(rejection head.Rejection) bool {
-	return rejection == head.Rejection{Reason: head.ReasonFenced} && !a.call.oracle.isBounded && a.partitions.Oracle.IsFenced(a.oracleVersion)
+func (c *call) isFencedByOracle(rejection head.Rejection) bool {
+	return rejection == head.Rejection{Reason: head.ReasonFenced} && !c.oracle.isBounded && c.partitions.Oracle.IsFenced(c.oracle.version)
 }
 
 // applyOracleBounds restricts the timestamp of commit, if the call declares no fence.
-func (a *attempt) applyOracleBounds(ctx context.Context, commit *head.Request) (err error) {
-	use := &a.call.oracle
+func (c *call) applyOracleBounds(ctx context.Context, commit *head.Request, statusClock uint64) (err error) {
+	use := &c.oracle
 	if !use.isBounded {
 		return nil
 	}
-	next := max(a.Settings.GetWallMicros(), a.statusView.Clock+1, commit.MinTimestamp, use.bounds.Floor+1)
+	next := max(c.Settings.GetWallMicros(), statusClock+1, commit.MinTimestamp, use.bounds.Floor+1)
 	// A lead from next itself would move the timestamps further ahead with each snapshot.
-	wallTime, lead := min(next, a.partitions.GetMaxWallMicros()), min(2*a.getReservationLead(), maxReservationLead)
+	wallTime, lead := min(next, c.partitions.GetMaxWallMicros()), min(2*c.getReservationLead(), maxReservationLead)
 	width := uint64(oracle.MinWidth)
 	if next > wallTime+partition.MaxClockLead { // The database is ahead of all wall clocks.
 		width = 8 * head.SharedClockHeadroom
 	}
 	if required := max(wallTime+lead/4, next+width/2); use.bounds.Ceiling < required {
-		if use.bounds, err = a.partitions.Oracle.LoadBounds(ctx, required, max(wallTime+lead, next+width)); err != nil {
+		if use.bounds, err = c.partitions.Oracle.LoadBounds(ctx, required, max(wallTime+lead, next+width)); err != nil {
 			return err
 		}
 	}
 	commit.MinTimestamp, commit.MaxTimestamp = max(commit.MinTimestamp, use.bounds.Floor+1), min(commit.MaxTimestamp, use.bounds.Ceiling)
-	return a.partitions.WaitForOracleFloor(ctx, use.bounds.Floor)
+	return c.partitions.WaitForOracleFloor(ctx, use.bounds.Floor)
 }

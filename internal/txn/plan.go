@@ -1,7 +1,6 @@
 package txn
 
 import (
-	"cmp"
 	"context"
 	"encoding/binary"
 	"slices"
@@ -115,7 +114,7 @@ func (a *attempt) planWithStatus(ctx context.Context, all items) (parts []*part,
 		return a.loadDedicatedPrimary(ctx, selectMainKey(all.writes))
 	})
 	// Commits block nobody, so an instance would never learn that its intents stop a stream of them.
-	if stepCount > 1 && slices.ContainsFunc(parts, a.hasOverwrittenKey) {
+	if stepCount > 1 && slices.ContainsFunc(parts, a.getStatusSelector().hasOverwrittenKey) {
 		a.statusView = nil
 	}
 	return parts, err
@@ -139,12 +138,12 @@ func (a *attempt) choosePrimary(ctx context.Context, parts []*part) error {
 			primary = parts[index]
 		}
 	} else {
-		primary = a.selectPrimary(ctx, parts)
+		primary = a.getStatusSelector().selectPrimary(ctx, parts)
 	}
 	if len(primary.writes) > 0 {
 		key = primary.writes[0].GetRoutingKey()
 	}
-	if a.isErasable() {
+	if a.call.isErasable() {
 		key = getUnwrittenPrimaryKey(key, primary.view)
 	}
 	if !primary.view.Keys.ContainsKey(key) {
@@ -158,79 +157,6 @@ func (a *attempt) choosePrimary(ctx context.Context, parts []*part) error {
 // no index value, because an erasure of that entry would miss a later commit record under it.
 func getUnwrittenPrimaryKey(key string, view *partition.View) string {
 	return max(head.CutIndexValue(key), view.Keys.Start)
-}
-
-// selectPrimary returns the part whose writes gain most from being in the Commit: the first with a contended key, then one with a contended add,
-// then one with a busy key, then one that is slow to reach, then one with any add, then the one with most writes, then the busiest.
-func (a *attempt) selectPrimary(ctx context.Context, parts []*part) *part {
-	if index := slices.IndexFunc(parts, a.hasContendedWrite); index >= 0 {
-		return parts[index] // Conflicting attempts that chose different ones would block each other's Commits.
-	}
-	hasAdd := func(p *part) bool { return slices.ContainsFunc(p.writes, isAddOrMerge) }
-	for _, isPreferred := range []func(*part) bool{
-		func(p *part) bool { return len(p.writes) > 0 },
-		func(p *part) bool {
-			hasOtherAdd := slices.ContainsFunc(parts, func(other *part) bool { return other != p && hasAdd(other) })
-			return a.hasContendedAdd(ctx, p, hasOtherAdd)
-		},
-		a.hasBusyWrite,
-		func(p *part) bool { return countPrecedents(p, parts) >= policy.MinPrecedentCount },
-		func(p *part) bool { return a.partitions.Planner.IsIndirect(p.view) },
-		hasAdd,
-	} {
-		// A preference may ask an owner, so a second evaluation could differ.
-		if preferred := slices.DeleteFunc(slices.Clone(parts), func(p *part) bool { return !isPreferred(p) }); len(preferred) > 0 {
-			parts = preferred
-		}
-	}
-	return slices.MaxFunc(parts, func(first, second *part) int {
-		return cmp.Or(cmp.Compare(len(first.writes), len(second.writes)),
-			cmp.Compare(countPrecedents(first, parts), countPrecedents(second, parts)), cmp.Compare(first.view.Load.GetRate(), second.view.Load.GetRate()))
-	})
-}
-
-// countPrecedents returns by how much the intents in two heads favor p as the status object. Commits on one status
-// object are ordered by its revisions, and those on two make readers take locks. An intent whose status is in a third
-// head counts against p: the other head is then shared more widely, and gains more from being the status object.
-func countPrecedents(p *part, parts []*part) int {
-	if len(parts) != 2 {
-		return 0
-	}
-	other := parts[1-slices.Index(parts, p)]
-	if len(other.writes) > len(p.writes) {
-		return 0
-	}
-	favoringCount := countIntentsWithStatusIn(other.view, p.view.Keys)
-	opposingCount := len(other.view.Intents) - favoringCount + countIntentsWithStatusIn(p.view, other.view.Keys)
-	return max(favoringCount-opposingCount, 0)
-}
-
-func countIntentsWithStatusIn(view *partition.View, keys keyrange.Range) (count int) {
-	for index := range view.Intents {
-		if keys.ContainsKey(view.Intents[index].PrimaryKey) {
-			count++
-		}
-	}
-	return count
-}
-
-func isAddOrMerge(write head.Write) bool {
-	return write.Operation == head.OperationAdd || write.Operation == head.OperationMerge
-}
-
-// hasContendedAdd reports whether p adds to a key that others have recently written. Any
-// count of Commits can do that in one PUT, whereas an intent keeps the key for two round trips. Only with mayCall does it send requests.
-func (a *attempt) hasContendedAdd(ctx context.Context, p *part, mayCall bool) bool {
-	callCount := 0
-	return slices.ContainsFunc(p.writes, func(write head.Write) bool {
-		if !isAddOrMerge(write) {
-			return false
-		}
-		callCount++
-		writeTime := a.partitions.Planner.PreviewWriteTime(ctx, p.view, write.Key, mayCall && callCount <= policy.MaxSmallCount)
-		return writeTime != 0 && writeTime+uint64(policy.ContendedKeyMemory.Microseconds()) > a.maxWallTime ||
-			slices.ContainsFunc(p.view.Intents, func(in head.Intent) bool { return in.HasWriteIn(keyrange.ForKey(write.Key)) })
-	})
 }
 
 // loadDedicatedPrimary chooses the dedicated status object of the partition of key. The writers of one partition

@@ -17,7 +17,7 @@ import (
 func (a *attempt) prewritePlan(ctx context.Context) (commit *head.Request, err error) {
 	if len(a.plan.prewrites) == 0 {
 		if commit, err = a.prepareCommit(ctx, a.plan.commit); err == nil && a.partitions.Planner.ShouldSearchAhead(a.statusView, len(commit.Reads) > 0) {
-			commit.AbsenceRevision = a.findAbsenceRevision(ctx, a.plan.commit)
+			commit.AbsenceRevision = a.call.findAbsenceRevision(ctx, a.plan.commit)
 		}
 		return commit, err
 	}
@@ -29,15 +29,15 @@ func (a *attempt) prewritePlan(ctx context.Context) (commit *head.Request, err e
 			a.partitions.Prefetcher.PrefetchVersion(ctx, a.statusView, write.Key)
 		}
 	}
-	defer a.startRenewing(a.getRenewalAge())()
-	if err := a.confirmErasableReads(ctx); err != nil {
+	defer a.lease.startRenewing(a.lease.getRenewalAge())()
+	if err := a.call.confirmErasableReads(ctx); err != nil {
 		return nil, err
 	}
 	err = background.RunParallel(ctx, 2, func(ctx context.Context, index int) (err error) {
 		switch {
 		case index == 1:
 			if commit, err = a.prepareCommit(ctx, a.plan.commit); err == nil {
-				commit.AbsenceRevision = a.findAbsenceRevision(ctx, a.plan.commit)
+				commit.AbsenceRevision = a.call.findAbsenceRevision(ctx, a.plan.commit)
 			}
 		case a.conditional != nil && len(a.plan.prewrites) == 1 && len(a.owner.UnlockedReads) == 0:
 			err = a.prewritePrerequisite(ctx, a.plan.prewrites[0])
@@ -72,7 +72,7 @@ func (a *attempt) prewritePart(ctx context.Context, p *part) error {
 		// The request spans a split and can never apply, so new requests are safe. A view from a peer has no Sequence.
 		parts, err := a.call.planParts(ctx, p.items, partition.Freshness{Sequence: cmp.Or(result.View.Sequence, a.partitions.GetSequence())})
 		if err == nil && len(p.writes) > 0 {
-			err = a.confirmErasableReads(ctx)
+			err = a.call.confirmErasableReads(ctx)
 		}
 		if err != nil {
 			return err
@@ -83,7 +83,7 @@ func (a *attempt) prewritePart(ctx context.Context, p *part) error {
 		// The request can never apply, and has left no write, so a new one is safe. Starting
 		// over instead would starve a transaction that needs many busy heads at once.
 		if len(p.writes) > 0 {
-			if err := a.confirmErasableReads(ctx); err != nil {
+			if err := a.call.confirmErasableReads(ctx); err != nil {
 				return err
 			}
 		}
@@ -92,10 +92,10 @@ func (a *attempt) prewritePart(ctx context.Context, p *part) error {
 	if a.recordPrewrite(p, result.Outcome) {
 		return nil
 	}
-	if err := a.explainOutcome(result.Outcome); err != nil {
+	if err := a.call.explainOutcome(result.Outcome); err != nil {
 		return err
 	}
-	return a.checkAbsence(ctx, result.View, inserted, a.recordAbsence(insertedKeys, <-absenceRevision))
+	return a.call.checkAbsence(ctx, result.View, inserted, a.call.recordAbsence(insertedKeys, <-absenceRevision))
 }
 
 func (a *attempt) sendPrewrite(ctx context.Context, p *part, submission *partition.Submission) (partition.Result, error) {
@@ -143,24 +143,24 @@ func selectAbsenceChecks(writes []head.Write) (checks []head.Write) {
 
 // checkAbsence completes the check of prewritten inserts. view follows the
 // prewrite, and the intent keeps their keys unchanged for as long as the attempt can commit.
-func (a *attempt) checkAbsence(ctx context.Context, view *partition.View, checks []head.Write, absenceRevision uint64) error {
+func (c *call) checkAbsence(ctx context.Context, view *partition.View, checks []head.Write, absenceRevision uint64) error {
 	return background.RunParallel(ctx, len(checks), func(ctx context.Context, index int) (err error) {
 		key, owner := checks[index].Key, view
 		if !owner.Keys.ContainsKey(key) {
-			if owner, err = a.partitions.LoadExtent(ctx, head.NewExtent(keyrange.ForKey(key)), a.partitions.RequireFresh()); err != nil {
+			if owner, err = c.partitions.LoadExtent(ctx, head.NewExtent(keyrange.ForKey(key)), c.partitions.RequireFresh()); err != nil {
 				return err
 			}
 		}
-		if a.isStillAbsent(ctx, owner, key, absenceRevision) {
+		if c.isStillAbsent(ctx, owner, key, absenceRevision) {
 			return nil
 		}
-		return a.partitions.ReadTrees(ctx, owner, key, func(view *partition.View) error {
-			entry, found, err := view.FindVersion(ctx, a.partitions.Objects, key)
+		return c.partitions.ReadTrees(ctx, owner, key, func(view *partition.View) error {
+			entry, found, err := view.FindVersion(ctx, c.partitions.Objects, key)
 			if !found {
 				return err
 			}
 			_, rejection := head.EvaluateWrite(&checks[index], head.Value{Bytes: entry.Value, Flags: entry.Flags}, nil)
-			return a.explainOutcome(head.Outcome{Code: head.CodeDone, Rejection: rejection})
+			return c.explainOutcome(head.Outcome{Code: head.CodeDone, Rejection: rejection})
 		})
 	})
 }

@@ -118,7 +118,7 @@ func (a *attempt) retainIntents(ctx context.Context, err error) bool {
 	if slices.ContainsFunc(a.prewritten, a.hasContendedWrite) {
 		return false // The closure with the next turn may wait for these intents.
 	}
-	if a.releaseTurn(); c.queue.lossCount >= policy.MaxRaceCount || time.Since(a.lease.startedAt) >= time.Duration(a.owner.Expiry)*time.Microsecond {
+	if a.turn.releaseTurn(a.call); c.queue.lossCount >= policy.MaxRaceCount || time.Since(a.lease.startedAt) >= time.Duration(a.owner.Expiry)*time.Microsecond {
 		return false
 	}
 	if c.queue.recordStaleRead(retry.staleKey); c.selectTurnKey(ctx) == "" || !c.hasLostRace(ctx, retry.staleKey) {

@@ -167,7 +167,7 @@ func (c *call) runAttempt(ctx context.Context, a *attempt, run func(*Transaction
 		if _, isCrash := errors.AsType[crashError](err); !isCrash {
 			a.resolveAttempt()
 		}
-		a.releaseTurn()
+		a.turn.releaseTurn(c)
 	}()
 	if c.isLocking {
 		c.fences = nil
@@ -232,7 +232,7 @@ func (c *call) runClosure(ctx context.Context, a *attempt, run func(*Transaction
 	}
 	c.declareFormat(t)
 	if c.fences = t.session.Fences; err == nil && t.err == nil {
-		err = a.checkKnownCondition(t)
+		err = c.checkKnownCondition(t)
 	}
 	if err = cmp.Or(err, t.err); err != nil || len(t.writes)+len(t.appends)+len(t.deletedRanges) == 0 {
 		if t.isSpeculative {
@@ -265,7 +265,7 @@ func (c *call) commitRun(ctx context.Context, a *attempt, t *Transaction) (Commi
 	case a.state == stateInDoubt || errors.Is(err, config.ErrNoCommitReply):
 		return Commit{}, &UnknownOutcomeError{Token: c.encodeToken(a.owner.Attempt), Err: err}
 	case errors.As(err, &condition):
-		a.releaseTurn()
+		a.turn.releaseTurn(c)
 		t.wasValidated = a.status.Rejection.IsCondition() && len(a.owner.UnlockedReads) == 0
 		return c.confirmOutcome(ctx, t, err, true)
 	}

@@ -147,15 +147,15 @@ func (t *Transaction) readRange(ctx context.Context, scan read.Scan) (entries []
 }
 
 // checkKnownCondition evaluates the condition that has failed in an earlier attempt. If it fails again, its key counts as read.
-func (a *attempt) checkKnownCondition(t *Transaction) error {
-	key := a.call.queue.conditionKey
+func (c *call) checkKnownCondition(t *Transaction) error {
+	key := c.queue.conditionKey
 	known, found := t.knownReads[key]
 	value := head.Value{Bytes: known.entry.Value, Flags: known.entry.Flags}
 	for index := 0; found && index < len(t.writes[key]); index++ {
 		var rejection head.Rejection
-		if value, rejection = head.EvaluateWrite(&t.writes[key][index], value, a.Settings.MergeFunctions); rejection.IsCondition() {
+		if value, rejection = head.EvaluateWrite(&t.writes[key][index], value, c.Settings.MergeFunctions); rejection.IsCondition() {
 			t.findKnownRead(key, false)
-			return a.explainOutcome(head.Outcome{Code: head.CodeDone, Rejection: rejection})
+			return c.explainOutcome(head.Outcome{Code: head.CodeDone, Rejection: rejection})
 		}
 	}
 	return nil

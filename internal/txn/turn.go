@@ -106,15 +106,15 @@ func (c *call) selectOverwrittenKey(ctx context.Context) string {
 }
 
 // newTurnRequest returns the request for the keys that the last run has read in the head of c.queue.key.
-func (a *attempt) newTurnRequest(ctx context.Context) (turn.Request, error) {
-	c, q := a.call, &a.call.queue
+func (c *call) newTurnRequest(ctx context.Context, id tree.TransactionID) (turn.Request, error) {
+	q := &c.queue
 	q.priority = cmp.Or(q.priority, c.priority)
-	request := turn.Request{Transaction: a.owner.ID, Priority: q.priority, HasLost: q.lossCount > 0}
+	request := turn.Request{Transaction: id, Priority: q.priority, HasLost: q.lossCount > 0}
 	keys := q.lastRun.listReadKeys()
 	if !slices.Contains(keys, q.key) {
 		keys = append(keys, q.key)
 	}
-	keys, err := a.partitions.Planner.SelectKeysInHead(ctx, q.key, keys)
+	keys, err := c.partitions.Planner.SelectKeysInHead(ctx, q.key, keys)
 	for _, key := range keys {
 		if len(q.lastRun.writes[key]) > 0 {
 			request.RewrittenKeys = append(request.RewrittenKeys, key)
@@ -130,15 +130,15 @@ func (a *attempt) newTurnRequest(ctx context.Context) (turn.Request, error) {
 	}
 	for _, key := range q.lastRun.ListWrittenKeys() {
 		if c.isKeyContended(key) && err == nil {
-			keys, err = a.partitions.Planner.SelectKeysInHead(ctx, q.key, []string{key})
+			keys, err = c.partitions.Planner.SelectKeysInHead(ctx, q.key, []string{key})
 			request.ReadsStored = request.ReadsStored || len(keys) == 0
 		}
 	}
 	duration := max(q.turnDuration, q.lastRun.runDuration)
 	if request.OutlastsCommit = request.ReadsStored; request.OutlastsCommit {
-		duration = max(duration, a.store.GetDelay(policy.PrewriteDuration))
+		duration = max(duration, c.store.GetDelay(policy.PrewriteDuration))
 	}
-	request.TurnTimeout = policy.GetTurnTimeout(duration+min(q.callDuration, a.store.GetRoundTrip()), q.lossCount)
+	request.TurnTimeout = policy.GetTurnTimeout(duration+min(q.callDuration, c.store.GetRoundTrip()), q.lossCount)
 	return request, err
 }
 
@@ -152,7 +152,7 @@ func (a *attempt) acquireTurn(ctx context.Context) (knownReads, error) {
 		return nil, nil
 	}
 	key := q.key
-	request, err := a.newTurnRequest(ctx)
+	request, err := a.call.newTurnRequest(ctx, a.owner.ID)
 	if q.key = ""; err != nil {
 		return nil, err
 	}
@@ -208,27 +208,25 @@ func (a *attempt) announceWrites(ctx context.Context, all items) error {
 }
 
 // passTurn records that the Commit has been sent. That ends the turn when it arrives.
-func (a *attempt) passTurn() {
-	t := &a.turn
+func (t *activeTurn) passTurn(c *call) {
 	if t.needsRelease = t.needsRelease && (t.request.OutlastsCommit || !t.IsFromOwner); t.request.OutlastsCommit {
 		return
 	}
 	if t.endedAt.IsZero() {
 		t.endedAt = time.Now()
 	}
-	a.call.queue.prewriteDuration = time.Since(t.endedAt)
+	c.queue.prewriteDuration = time.Since(t.endedAt)
 }
 
 // releaseTurn ends the turn, unless a Commit has.
-func (a *attempt) releaseTurn() {
-	t := &a.turn
+func (t *activeTurn) releaseTurn(c *call) {
 	if !t.isGranted() {
 		return
 	}
 	t.endedAt = cmp.Or(t.endedAt, time.Now())
-	if a.call.queue.turnDuration = t.endedAt.Sub(t.startedAt); t.needsRelease {
+	if c.queue.turnDuration = t.endedAt.Sub(t.startedAt); t.needsRelease {
 		t.needsRelease = false
-		a.partitions.Turns.ReleaseTurn(t.View, &t.request)
+		c.partitions.Turns.ReleaseTurn(t.View, &t.request)
 	}
 }
 

@@ -268,7 +268,7 @@ func CountWritesToKey(writes []Write) int {
 
 // isCheckedBySender reports whether write is an absence check that needs no search of the tree. The sender
 // of a Prewrite searches it afterwards, while the intent keeps the key from changing. That of a Commit may have done so before.
-func (h *Head) isCheckedBySender(ctx context.Context, r *Request, write *Write, nodes tree.Source) bool {
+func (h *Contents) isCheckedBySender(ctx context.Context, r *Request, write *Write, nodes tree.Source) bool {
 	if !write.IsAbsenceCheck() || r.Kind == KindPrewrite || r.AbsenceRevision == 0 {
 		return write.IsAbsenceCheck() && r.Kind == KindPrewrite
 	}

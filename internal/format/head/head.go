@@ -151,7 +151,7 @@ func (h *Head) MakeNextRevision() *Head {
 
 // GetReclaimHorizon returns the base revision below which no request can add a
 // reference to a write-once object.
-func (h *Head) GetReclaimHorizon() uint64 {
+func (h *Contents) GetReclaimHorizon() uint64 {
 	horizon := h.LowWatermark
 	for index := range h.Statuses {
 		if status := &h.Statuses[index]; status.State == StatePending {

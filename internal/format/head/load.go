@@ -113,7 +113,7 @@ func (h *Head) recordLoad(r *Request, environment *Environment) {
 
 // IsSerialUpdate reports whether r reads and rewrites the head's newest version.
 // Such requests cannot share a PUT, so they are no reason to combine or split.
-func (h *Head) IsSerialUpdate(r *Request) bool {
+func (h *Contents) IsSerialUpdate(r *Request) bool {
 	return len(r.Reads) > 0 && slices.ContainsFunc(r.Writes, func(write Write) bool {
 		entry, found := h.FindBufferedVersion(write.Key)
 		return found && entry.Timestamp == h.MaxCommitTimestamp && entry.Flags&FlagReadModifyWrite != 0 && r.hasReadOf(write.Key)
@@ -146,7 +146,7 @@ func (l *Load) RecordPut(settings *config.Config, combineRate float64, wallTime 
 }
 
 // getLoadShare returns the hints of the piece of a split of h that owns keys.
-func (h *Head) getLoadShare(keys keyrange.Range, pieceCount int, environment *Environment) Load {
+func (h *Contents) getLoadShare(keys keyrange.Range, pieceCount int, environment *Environment) Load {
 	// One more entry per piece stands for those that are flushed.
 	fraction := float64(len(tree.SelectEntries(h.Live, keys))+1) / float64(len(h.Live)+pieceCount)
 	share := h.Load

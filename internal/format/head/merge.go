@@ -101,7 +101,7 @@ func (h *Head) absorbNeighbor(upper *Head, wallTime uint64) {
 
 // getLastCommitBeside returns the MaxCommitTimestamp that the keys of h need once they share a head with those of other.
 // An intent whose status object is other may have committed, and GetRemoteAppenders then no longer reports it.
-func (h *Head) getLastCommitBeside(other *Head) uint64 {
+func (h *Contents) getLastCommitBeside(other *Head) uint64 {
 	if slices.ContainsFunc(h.Intents, func(in Intent) bool { return other.Keys.ContainsKey(in.PrimaryKey) }) {
 		return max(h.MaxCommitTimestamp, other.Clock)
 	}

@@ -29,7 +29,7 @@ func (h *Head) putRetiredRecord(e *codec.Encoder) {
 }
 
 // getRetirement completes a record with phaseRetired. start is empty if the reader does not know it.
-func (h *Head) getRetirement(d *codec.Decoder, start string) {
+func (h *Contents) getRetirement(d *codec.Decoder, start string) {
 	h.Phase, h.Retirement, h.Keys, h.Parent = PhaseForwarding, &Retirement{}, keyrange.ForKey(start), start
 	h.OriginalEnd = h.Keys.End
 	d.GetFixed(h.Retirement.ID[:])

@@ -81,7 +81,7 @@ var clockMutations = []Mutation{
 		{"internal/txn/oracle.go", `WaitForOracleFloor(ctx, use.bounds.Floor)`, `WaitForOracleFloor(ctx, 0)`},
 	}},
 	{"oracle-fence-is-not-declared", scenarios, "TestFrequentSnapshotsStarveNoWriter", []Edit{
-		{"internal/txn/oracle.go", `if a.call.oracle.isBounded {`, `if true {`},
+		{"internal/txn/oracle.go", `if c.oracle.isBounded {`, `if true {`},
 	}},
 	{"shared-round-changes-its-timestamp", "internal/partition/oracle", "TestTimestampOfSharedRoundIsFinal", []Edit{
 		{"internal/partition/oracle/oracle.go", `; !isFinal {`, `; !isFinal || true {`},

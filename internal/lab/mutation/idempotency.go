@@ -60,7 +60,7 @@ var idempotencyMutations = []Mutation{
 		{"internal/txn/idempotency.go", ` || c.idempotency.isRecordCondition(outcome)`, ``},
 	}},
 	{"record-ends-wait", scenarios, "TestIdempotencyRecordEndsNoWait", []Edit{
-		{"internal/read/validate.go", `if s.isAwaited != nil {`, `if false {`},
+		{"internal/read/recheck.go", `if c.isAwaited != nil {`, `if false {`},
 	}},
 	{"request-digest-is-ignored", scenarios, "TestRequestDigestDetectsReusedKey", []Edit{
 		{"internal/txn/idempotency.go", `stored.requestDigest != state.RequestDigest`, `false`},

@@ -116,7 +116,7 @@ var libraryMutations = []Mutation{
 		{"internal/delivery/outbox/conditional.go", `max(commit.MinTimestamp, result.MinTimestamp)`, `commit.MinTimestamp`},
 	}},
 	{"early-commit-skips-insert-check", scenarios, "TestEarlyCommitDoesNotClaimSlugThatIsInTree", []Edit{
-		{"internal/txn/conditional.go", `a.checkAbsence(ctx, p.view, inserted, 0) != nil`, `false`},
+		{"internal/txn/conditional.go", `a.call.checkAbsence(ctx, p.view, inserted, 0) != nil`, `false`},
 	}},
 	{"early-insert-check-is-not-validated", scenarios, "TestEarlyCommitDoesNotClaimSlugFlushedAfterItsCheck", []Edit{
 		{"internal/txn/conditional.go", `range inserted {`, `range inserted[:0] {`},

@@ -99,7 +99,15 @@ var modelMutations = []Mutation{
 		{"internal/format/head/edit.go", `edit.Head != GetID(h.Keys.Start) || `, ``},
 	}},
 	{"second-read-reuses-status", scenarios, "TestSecondPassLooksUpPendingStatusAgain", []Edit{
-		{"internal/read/validate.go", `return in.ID == s.own || `, `return slices.ContainsFunc(s.pins, func(p *pin) bool { _, isKnown := p.statuses[in.ID]; return isKnown }) || in.ID == s.own || `},
+		{"internal/read/recheck.go", `pins[index].getReads()`, `func() (reads []head.Read) {
+			for _, read := range pins[index].getReads() {
+				for id := range pins[index].statuses {
+					read.Observed = append(read.Observed, id)
+				}
+				reads = append(reads, read)
+			}
+			return reads
+		}()`},
 	}},
 	{"second-read-ignores-tombstones", scenarios, "TestSecondPassDetectsKeyThatWasCreatedAndDeleted", []Edit{
 		{"internal/format/head/versions.go", `entry.Revision > read.Revision &&`, `entry.Revision > read.Revision && !entry.IsTombstone() &&`},
