@@ -3,6 +3,7 @@ package objectstore
 import (
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -39,8 +40,9 @@ const (
 //
 // It uses only the monotonic clock. The zero value is ready, and safe for concurrent use.
 type ClockEstimator struct {
+	// estimates is replaced by each reply. mutex serializes those.
+	estimates  atomic.Pointer[[]clockEstimate]
 	mutex      sync.Mutex
-	estimates  []clockEstimate
 	replyCount uint64
 }
 
@@ -67,28 +69,31 @@ func (c *ClockEstimator) RecordReply(sentAt, storeTime time.Time, resolution tim
 	now := time.Now()
 	storeTime = storeTime.Round(0) // Comparisons with the bounds must not use a monotonic reading.
 	bounds := TimeBounds{storeTime, storeTime.Add(resolution + now.Sub(sentAt))}
-	for index := range c.estimates {
-		known := c.estimates[index].extrapolateBounds(now)
+	var estimates []clockEstimate
+	if earlier := c.estimates.Load(); earlier != nil {
+		estimates = slices.Clone(*earlier)
+	}
+	for index := range estimates {
+		known := estimates[index].extrapolateBounds(now)
 		overlap := TimeBounds{getLaterTime(known.Earliest, bounds.Earliest), getEarlierTime(known.Latest, bounds.Latest)}
 		if !overlap.Earliest.After(overlap.Latest) {
-			bounds, c.estimates = overlap, slices.Delete(c.estimates, index, index+1)
+			bounds, estimates = overlap, slices.Delete(estimates, index, index+1)
 			break
 		}
 	}
-	c.estimates = slices.DeleteFunc(c.estimates, func(e clockEstimate) bool { return c.replyCount-e.replyIndex >= estimateLifetime })
-	c.estimates = append(c.estimates, clockEstimate{bounds, now, c.replyCount})
+	estimates = slices.DeleteFunc(estimates, func(e clockEstimate) bool { return c.replyCount-e.replyIndex >= estimateLifetime })
+	c.estimates.Store(new(append(estimates, clockEstimate{bounds, now, c.replyCount})))
 }
 
 // GetTimeBounds implements Clock.
 func (c *ClockEstimator) GetTimeBounds() (bounds TimeBounds, isKnown bool) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	if len(c.estimates) == 0 {
+	estimates := c.estimates.Load()
+	if estimates == nil {
 		return TimeBounds{}, false
 	}
 	now := time.Now()
-	bounds = c.estimates[0].extrapolateBounds(now)
-	for _, estimate := range c.estimates[1:] {
+	bounds = (*estimates)[0].extrapolateBounds(now)
+	for _, estimate := range (*estimates)[1:] {
 		other := estimate.extrapolateBounds(now)
 		bounds = TimeBounds{getEarlierTime(bounds.Earliest, other.Earliest), getLaterTime(bounds.Latest, other.Latest)}
 	}

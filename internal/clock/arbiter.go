@@ -9,6 +9,8 @@ const (
 	clockTolerance = 2 * time.Second
 	// clockDriftDivisor bounds the drift between two working clocks, at 200 ppm.
 	clockDriftDivisor = 5000
+	// agreementInterval is how often the arbiter sees a sample while the clocks agree.
+	agreementInterval = 100 * time.Millisecond
 	// maxPlausibleIdleTime keeps timestamps that an import left ahead from supporting a clock that is years ahead.
 	maxPlausibleIdleTime = 7 * 24 * time.Hour
 )

@@ -47,6 +47,8 @@ type Clock struct {
 
 	mutex   sync.Mutex // Guards the fields below.
 	arbiter clockArbiter
+	// agreementExpiry is the uptime until which arbiter needs no further sample without a disagreement.
+	agreementExpiry atomic.Int64
 	// nextReportUptime is when a verdict for the wall clock has to be stored again.
 	nextReportUptime time.Duration
 	// loggedSource is the source of the last warning.
@@ -99,8 +101,13 @@ func (c *Clock) readClocks() clockReading {
 	}
 	if sample.hasDisagreement() {
 		sample, _ = c.sampleClocks() // The process may have been paused between two of the clocks.
+	} else if sample.uptime < time.Duration(c.agreementExpiry.Load()) {
+		return clockReading{sample, sourceWall, true}
 	}
 	c.mutex.Lock()
+	if c.agreementExpiry.Store(0); !sample.hasDisagreement() {
+		c.agreementExpiry.Store(int64(sample.uptime + agreementInterval))
+	}
 	source, isDecided := c.arbiter.selectSource(sample, time.UnixMicro(int64(c.storedMicros.GetValue())))
 	needsWarning := sample.hasDisagreement() && source != c.loggedSource
 	if needsWarning {
@@ -118,6 +125,7 @@ func (c *Clock) resetArbiter() {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.arbiter = clockArbiter{}
+	c.agreementExpiry.Store(0)
 }
 
 // ObserveStoredWallMicros records the MaxWallTime of a head.

@@ -38,7 +38,7 @@ func (p Planner) FindAbsenceRevision(ctx context.Context, view *View, keys []str
 	if err != nil || !recent.IsActive() {
 		return 0
 	}
-	err = background.RunParallel(ctx, len(keys), func(ctx context.Context, index int) error {
+	checkKey := func(ctx context.Context, index int) error {
 		if !recent.Keys.ContainsKey(keys[index]) {
 			return errAbsenceUnknown
 		}
@@ -47,8 +47,9 @@ func (p Planner) FindAbsenceRevision(ctx context.Context, view *View, keys []str
 			return errAbsenceUnknown
 		}
 		return err
-	})
-	if err != nil {
+	}
+	// The reply has the first key, and the others only if they are in the same slice.
+	if last := len(keys) - 1; checkKey(ctx, 0) != nil || background.RunParallel(ctx, last, func(ctx context.Context, index int) error { return checkKey(ctx, index+1) }) != nil {
 		return 0
 	}
 	return recent.Revision

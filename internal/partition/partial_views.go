@@ -116,9 +116,6 @@ func (h routeHost) LoadStoredView(ctx context.Context, start string, freshness F
 }
 
 func (h routeHost) ConfirmStoredView(ctx context.Context, start string, freshness Freshness, prefetch func(*View)) (*View, error) {
-	if cached := h.heads.GetView(start); cached != nil && !cached.IsActive() {
-		return cached, nil // It is final, and its lower neighbor tells whether it is current.
-	}
 	return h.heads.ConfirmView(ctx, start, freshness, prefetch)
 }
 

@@ -18,21 +18,22 @@ type Group struct {
 	// draining is closed when Close begins.
 	draining chan struct{}
 
-	mutex      sync.Mutex
-	isDraining bool
-	taskCount  int
-	drained    chan struct{} // Closed when taskCount reaches 0 during Close.
-	goroutines sync.WaitGroup
-	// lateCount counts the running goroutines that started after cancel. They cannot join goroutines during its Wait.
-	lateCount int
-	lateEnded sync.Cond
+	beginClose func()
+
+	taskCount, goroutineCount atomic.Int64
+	// drained is closed when taskCount reaches 0 during Close.
+	drained      chan struct{}
+	closeDrained func()
+	// goroutinesEnded is signalled when goroutineCount reaches 0 after cancel.
+	goroutinesEnded sync.Cond
 }
 
 // NewGroup returns an empty Group.
 func NewGroup() *Group {
 	ctx, cancel := context.WithCancel(context.Background())
 	group := &Group{ctx: ctx, cancel: cancel, draining: make(chan struct{}), drained: make(chan struct{})}
-	group.lateEnded.L = &group.mutex
+	group.beginClose, group.closeDrained = sync.OnceFunc(func() { close(group.draining) }), sync.OnceFunc(func() { close(group.drained) })
+	group.goroutinesEnded.L = new(sync.Mutex)
 	return group
 }
 
@@ -55,18 +56,19 @@ func (g *Group) IsDraining() bool {
 // StartGoroutine runs work that Close cancels without draining it. After Close, work
 // runs with a cancelled context.
 func (g *Group) StartGoroutine(work func(ctx context.Context)) {
-	g.mutex.Lock()
-	defer g.mutex.Unlock()
-	if g.ctx.Err() != nil {
-		g.lateCount++
-		go func() {
-			defer g.lateEnded.Broadcast()
-			defer g.updateState(func() { g.lateCount-- })
-			work(g.ctx)
-		}()
-		return
+	g.goroutineCount.Add(1)
+	go func() {
+		defer g.endGoroutine()
+		work(g.ctx)
+	}()
+}
+
+func (g *Group) endGoroutine() {
+	if g.goroutineCount.Add(-1) == 0 && g.ctx.Err() != nil {
+		g.goroutinesEnded.L.Lock()
+		defer g.goroutinesEnded.L.Unlock()
+		g.goroutinesEnded.Broadcast()
 	}
-	g.goroutines.Go(func() { work(g.ctx) })
 }
 
 // StartRequest is StartGoroutine for work that sends a request. Its stack would otherwise be copied several times.
@@ -90,48 +92,33 @@ func (g *Group) StartTask(timeout time.Duration, work func(ctx context.Context))
 
 // BeginTask makes Close wait for the matching EndTask. It reports whether Close has not begun.
 func (g *Group) BeginTask() bool {
-	g.mutex.Lock()
-	defer g.mutex.Unlock()
-	g.taskCount++
-	return !g.isDraining
+	g.taskCount.Add(1)
+	return !g.IsDraining()
 }
 
 // EndTask ends a BeginTask.
-func (g *Group) EndTask() { g.updateState(func() { g.taskCount-- }) }
-
-func (g *Group) updateState(change func()) {
-	g.mutex.Lock()
-	defer g.mutex.Unlock()
-	change()
-	if g.isDraining && g.taskCount == 0 {
-		select {
-		case <-g.drained:
-		default:
-			close(g.drained)
-		}
+func (g *Group) EndTask() {
+	if g.taskCount.Add(-1) == 0 && g.IsDraining() {
+		g.closeDrained()
 	}
 }
 
 // Close waits for the tasks until ctx ends, then cancels every goroutine and
 // waits for it. It returns the error of ctx if tasks were cut short.
 func (g *Group) Close(ctx context.Context) (err error) {
-	g.updateState(func() {
-		if !g.isDraining {
-			g.isDraining = true
-			close(g.draining)
-		}
-	})
+	if g.beginClose(); g.taskCount.Load() == 0 {
+		g.closeDrained()
+	}
 	select {
 	case <-g.drained:
 	case <-ctx.Done():
 		err = ctx.Err()
 	}
-	g.updateState(g.cancel)
-	g.goroutines.Wait()
-	g.mutex.Lock()
-	defer g.mutex.Unlock()
-	for g.lateCount > 0 {
-		g.lateEnded.Wait()
+	g.cancel()
+	g.goroutinesEnded.L.Lock()
+	defer g.goroutinesEnded.L.Unlock()
+	for g.goroutineCount.Load() > 0 {
+		g.goroutinesEnded.Wait()
 	}
 	return err
 }

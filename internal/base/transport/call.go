@@ -26,7 +26,7 @@ func NewHeader(ctx context.Context) Header {
 // NewContext returns the context of the handler of a request that has arrived at receivedAt.
 func (h Header) NewContext(ctx context.Context, receivedAt time.Time) (context.Context, context.CancelFunc) {
 	if ctx = overload.WithPriority(ctx, h.Priority); h.Timeout == 0 {
-		return ctx, func() {}
+		return context.WithCancel(ctx)
 	}
 	return context.WithDeadline(ctx, receivedAt.Add(h.Timeout))
 }
@@ -50,5 +50,5 @@ func (c *Call) RunHandler(ctx context.Context, server Server) (reply []byte, isA
 	if ctx.Err() != nil {
 		return nil, true
 	}
-	return server.HandleMessage(ctx, c.Caller, c.Request), true
+	return server.HandleMessage(ctx, cancel, c.Caller, c.Request), true
 }

@@ -42,8 +42,8 @@ type Server interface {
 	ReserveHandler(priority overload.Priority, size int) bool
 	ReleaseHandler(size int)
 	// HandleMessage returns the reply to an authorized caller, or nothing for ErrRefused. It runs in its own goroutine
-	// and owns request. ctx has the caller's priority, and ends at its deadline or with its connection.
-	HandleMessage(ctx context.Context, caller Key, request []byte) []byte
+	// and owns request. ctx has the caller's priority, and ends at its deadline or with its connection, or with cancel.
+	HandleMessage(ctx context.Context, cancel context.CancelFunc, caller Key, request []byte) []byte
 }
 
 // Transport is one instance's access to the network. It is safe for concurrent use.

@@ -156,9 +156,9 @@ func (s meteredServer) ReserveHandler(priority overload.Priority, size int) bool
 	return s.Server.ReserveHandler(priority, size)
 }
 
-func (s meteredServer) HandleMessage(ctx context.Context, caller transport.Key, request []byte) []byte {
+func (s meteredServer) HandleMessage(ctx context.Context, cancel context.CancelFunc, caller transport.Key, request []byte) []byte {
 	s.cpu.runWork(messageCPUTime, len(request))
-	reply := s.Server.HandleMessage(ctx, caller, request)
+	reply := s.Server.HandleMessage(ctx, cancel, caller, request)
 	s.cpu.runWork(messageCPUTime, len(reply))
 	return reply
 }

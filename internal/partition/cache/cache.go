@@ -64,6 +64,10 @@ func (c *Cache[K, V]) GetSize() int {
 func (c *Cache[K, V]) GetValue(key K) (value V, found bool) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	return c.getValueLocked(key)
+}
+
+func (c *Cache[K, V]) getValueLocked(key K) (value V, found bool) {
 	used, found := c.recent.Get(key)
 	if !found {
 		if used, found = c.frequent.Get(key); !found {
@@ -94,6 +98,19 @@ func (c *Cache[K, V]) RemoveValue(key K) {
 func (c *Cache[K, V]) SetValue(key K, value V) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	c.setValueLocked(key, value)
+}
+
+// UpdateValue stores the result of update, unless that reports no change. update must not use c.
+func (c *Cache[K, V]) UpdateValue(key K, update func(previous V, found bool) (next V, isChanged bool)) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if next, isChanged := update(c.getValueLocked(key)); isChanged {
+		c.setValueLocked(key, next)
+	}
+}
+
+func (c *Cache[K, V]) setValueLocked(key K, value V) {
 	target := c.recent
 	if c.recent.Remove(key); c.frequent.Remove(key) || c.evicted.Remove(key) {
 		target = c.frequent

@@ -17,7 +17,12 @@ func (h *Heads) LoadView(ctx context.Context, start string, freshness delivery.F
 }
 
 // ConfirmView is LoadView that passes the cached view, if there is one, to prefetch while it waits for the store.
+// It accepts any view of a head that is not active: that is final, and its lower neighbor tells whether it is current.
 func (h *Heads) ConfirmView(ctx context.Context, start string, freshness delivery.Freshness, prefetch func(cached *delivery.View)) (*delivery.View, error) {
+	if cached := h.GetView(start); cached != nil && (!cached.IsActive() || freshness.AcceptsRequest(cached.Sequence, cached.RequestedAt)) {
+		h.store.Telemetry.CountEvent(telemetry.CacheHeadHit)
+		return cached, nil
+	}
 	return h.fetches.LoadView(ctx, start, storedHead{h, start}, freshness, func() {
 		if cached := h.GetView(start); cached != nil {
 			prefetch(cached)

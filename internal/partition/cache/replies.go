@@ -3,7 +3,6 @@ package cache
 import (
 	"slices"
 	"strings"
-	"sync"
 	"time"
 
 	"github.com/nuvola-fleet/ledger/internal/delivery"
@@ -38,8 +37,7 @@ func (h *replyHistory) GetMemorySize() int {
 // Replies has what other members have reported of each head.
 type Replies struct {
 	heads *Heads
-	// mutex serializes RecordReply. A stored replyHistory is never modified.
-	mutex     sync.Mutex
+	// A stored replyHistory is never modified.
 	histories *Cache[string, *replyHistory]
 }
 
@@ -50,21 +48,20 @@ func NewReplies(heads *Heads) *Replies {
 
 // RecordReply remembers view, unless a later revision is known.
 func (r *Replies) RecordReply(view *delivery.View) {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	next := &replyHistory{view: *view, receivedAt: time.Now()}
-	previous, found := r.histories.GetValue(view.Keys.Start)
-	if found && previous.view.Revision > view.Revision {
-		return
-	}
-	if found && previous.view.Keys.ContainsRange(view.Keys) { // The revisions before a merge say nothing about the absorbed keys.
-		next.observations, next.observedAt = previous.observations, previous.observedAt
-	}
-	if time.Since(next.observedAt) >= r.heads.store.GetSlowRoundTrip() {
-		next.observations = next.observations[max(len(next.observations)+1-maxObservationCount, 0):]
-		next.observations, next.observedAt = append(next.observations, observation{view.Revision, r.heads.GetSequence()}), next.receivedAt
-	}
-	r.histories.SetValue(strings.Clone(view.Keys.Start), next)
+	r.histories.UpdateValue(strings.Clone(view.Keys.Start), func(previous *replyHistory, found bool) (*replyHistory, bool) {
+		if found && previous.view.Revision > view.Revision {
+			return nil, false
+		}
+		next := &replyHistory{view: *view, receivedAt: time.Now()}
+		if found && previous.view.Keys.ContainsRange(view.Keys) { // The revisions before a merge say nothing about the absorbed keys.
+			next.observations, next.observedAt = previous.observations, previous.observedAt
+		}
+		if time.Since(next.observedAt) >= r.heads.store.GetSlowRoundTrip() {
+			next.observations = next.observations[max(len(next.observations)+1-maxObservationCount, 0):]
+			next.observations, next.observedAt = append(next.observations, observation{view.Revision, r.heads.GetSequence()}), next.receivedAt
+		}
+		return next, true
+	})
 }
 
 // FindRecentPartialView returns the last partial view of the head at start if it is younger than maxAge and shows no contention, or nil.

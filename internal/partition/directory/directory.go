@@ -13,6 +13,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/hashicorp/golang-lru/v2/simplelru"
@@ -38,6 +39,8 @@ type Directory struct {
 	Names      storeio.Names
 	client     *storeio.Client
 	firstLoads background.SharedCalls[*page, listing]
+	// routes is a copy of the start keys for lookups without a lock, or nil after a change.
+	routes atomic.Pointer[routeTable]
 
 	mutex      sync.RWMutex
 	descriptor listing
@@ -108,14 +111,11 @@ func (d *Directory) selectPagesLocked(keys keyrange.Range) []*page {
 // FindStart returns the start key of the closest known head at or before p.
 func (d *Directory) FindStart(ctx context.Context, p Position) (string, error) {
 	for {
-		d.mutex.RLock()
-		owner := d.findPageLocked(p)
-		starts, isLoaded := owner.starts, !owner.loadedAt.IsZero()
-		d.mutex.RUnlock()
-		if isLoaded {
-			return starts[findFloor(starts, p)], nil
+		start, unloaded := d.getRoutes().findStart(p)
+		if unloaded == nil {
+			return start, nil
 		}
-		if err := d.loadPageOnce(ctx, owner); err != nil {
+		if err := d.loadPageOnce(ctx, unloaded); err != nil {
 			return "", err
 		}
 	}
@@ -123,12 +123,8 @@ func (d *Directory) FindStart(ctx context.Context, p Position) (string, error) {
 
 // FindKnownStart is FindStart without I/O. It returns "" if the page of key has not been loaded.
 func (d *Directory) FindKnownStart(key string) string {
-	d.mutex.RLock()
-	defer d.mutex.RUnlock()
-	if owner := d.findPageLocked(Position{Key: key}); !owner.loadedAt.IsZero() {
-		return owner.starts[findFloor(owner.starts, Position{Key: key})]
-	}
-	return ""
+	start, _ := d.getRoutes().findStart(Position{Key: key})
+	return start
 }
 
 // ListStarts returns keys.Start and every known start key above it in keys.
@@ -269,6 +265,7 @@ func (d *Directory) loadPage(ctx context.Context, start string) (listing, error)
 		d.loadedCount++
 	}
 	loaded.loadedAt = time.Now()
+	d.routes.Store(nil)
 	if d.loadedCount >= prefetchThreshold && !d.isPrefetching {
 		d.isPrefetching = true
 		d.client.Tasks.StartGoroutine(d.prefetchPages)
@@ -286,6 +283,7 @@ func (d *Directory) addStartsLocked(starts []string) {
 				unknown[index] = strings.Clone(start) // Not a part of a head's or page's payload.
 			}
 			owner.starts = mergeStarts(owner.starts, unknown)
+			d.routes.Store(nil)
 		}
 		starts = starts[count:]
 	}
@@ -347,4 +345,5 @@ func (d *Directory) setDescriptor(descriptor listing) {
 		d.descriptor.starts = mergeStarts(d.descriptor.starts, []string{start})
 	}
 	d.descriptor.revision, d.descriptor.eTag = descriptor.revision, descriptor.eTag
+	d.routes.Store(nil)
 }

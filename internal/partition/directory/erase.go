@@ -72,6 +72,7 @@ func (d *Directory) forgetStartsLocked(owner *page, starts []string) {
 		d.removed.Add(start, struct{}{})
 	}
 	owner.starts = excludeStarts(owner.starts, starts)
+	d.routes.Store(nil)
 }
 
 // noticeRemovalsLocked forgets the start keys that another instance has removed from the page owner, whose stored content is stored.

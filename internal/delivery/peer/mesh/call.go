@@ -40,7 +40,9 @@ func (c *Caller) CallMember(ctx context.Context, id MemberID, method Method, pay
 	var err error
 	if id == c.self.ID && id != 0 {
 		request.payload = bytes.Clone(payload)
-		reply = c.server.serveCall(ctx, request)
+		callContext, cancel := context.WithTimeout(ctx, c.getCallTimeout())
+		reply = c.server.serveCall(callContext, cancel, request)
+		cancel()
 	} else {
 		reply, err = c.sendCall(ctx, id, request)
 	}

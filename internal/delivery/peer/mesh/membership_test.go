@@ -204,7 +204,7 @@ func TestUnknownKeysAndFalseVersionsCauseBoundedRequests(t *testing.T) {
 		var group sync.WaitGroup
 		for index := range 2000 {
 			group.Go(func() { target.AuthorizeKey(t.Context(), transport.Key{byte(index), byte(index >> 8)}) })
-			target.HandleMessage(t.Context(), transport.Key{}, encodeMessage(message{kind: kindPing, rosterVersion: uint64(1000 + index)}))
+			target.HandleMessage(t.Context(), func() {}, transport.Key{}, encodeMessage(message{kind: kindPing, rosterVersion: uint64(1000 + index)}))
 			time.Sleep(time.Millisecond)
 		}
 		group.Wait()

@@ -82,7 +82,7 @@ func (s *server) ReserveHandler(priority overload.Priority, size int) bool {
 
 func (s *server) ReleaseHandler(size int) { s.Overload.ReleaseHandler(size) }
 
-func (s *server) HandleMessage(ctx context.Context, caller transport.Key, encoded []byte) []byte {
+func (s *server) HandleMessage(ctx context.Context, cancel context.CancelFunc, caller transport.Key, encoded []byte) []byte {
 	if s.Overload.IsTooLate(ctx, s.Overload.GetCurrentLag()) {
 		return nil
 	}
@@ -97,7 +97,7 @@ func (s *server) HandleMessage(ctx context.Context, caller transport.Key, encode
 	case request.kind == kindCall:
 		ctx, releaseReply := s.Overload.TrackReply(ctx)
 		defer releaseReply()
-		if reply = s.serveCall(ctx, request); reply.isUnhandled {
+		if reply = s.serveCall(ctx, cancel, request); reply.isUnhandled {
 			return nil
 		}
 	case request.kind == kindControl:
@@ -114,7 +114,8 @@ func (s *server) HandleMessage(ctx context.Context, caller transport.Key, encode
 	return s.caller.prepareMessage(reply)
 }
 
-func (s *server) serveCall(ctx context.Context, request message) message {
+// serveCall calls cancel, which ends ctx, if the instance resigns. ctx has the timeout of the caller's sendCall.
+func (s *server) serveCall(ctx context.Context, cancel context.CancelFunc, request message) message {
 	current, handler := s.service.term.Load(), s.handlers[request.method]
 	defer s.Tasks.EndTask()
 	if !s.Tasks.BeginTask() || !s.isServing() {
@@ -123,8 +124,6 @@ func (s *server) serveCall(ctx context.Context, request message) message {
 	if handler == nil {
 		return message{kind: kindFailure, payload: fmt.Appendf(nil, "method %d has no handler", request.method)}
 	}
-	ctx, cancel := context.WithTimeout(ctx, s.getCallTimeout())
-	defer cancel()
 	current.addCall(&cancel)
 	defer current.removeCall(&cancel)
 	defer s.delayCloseForReply()

@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/nuvola-fleet/ledger/internal/base/background"
 	"github.com/nuvola-fleet/ledger/internal/base/handoff"
 	"github.com/nuvola-fleet/ledger/internal/base/transport"
 )
@@ -34,10 +35,12 @@ func (p *pendingCall) setResult(result callResult) {
 // SendRequest implements transport.Transport.
 func (t *Transport) SendRequest(ctx context.Context, target transport.Endpoint, request []byte) ([]byte, error) {
 	c := t.getClient(target)
-	select {
-	case <-c.connected:
-	case <-ctx.Done():
-		return nil, ctx.Err()
+	if !background.IsClosed(c.connected) { // ctx.Done allocates a channel.
+		select {
+		case <-c.connected:
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
 	}
 	if err := cmp.Or(c.dialError, ctx.Err()); err != nil {
 		return nil, err

@@ -38,7 +38,7 @@ func (s *echoServer) AuthorizeKey(_ context.Context, key transport.Key) bool {
 	return refused == nil || *refused != key
 }
 
-func (s *echoServer) HandleMessage(ctx context.Context, _ transport.Key, request []byte) []byte {
+func (s *echoServer) HandleMessage(ctx context.Context, _ context.CancelFunc, _ transport.Key, request []byte) []byte {
 	if s.handledCount.Add(1); string(request) == "block" {
 		s.blocked <- ctx
 		<-ctx.Done()
