@@ -11,7 +11,7 @@ import (
 )
 
 // BuildIndex adds the index to a table that is in use, and returns when it is
-// ready. It only reads the schema if the index is ready already. It returns
+// ready. If the index is ready already, it only applies a new WithPagination. It returns
 // ErrIndexDropped, and changes nothing, if the index has been dropped.
 //
 // It first waits, and changes nothing, while instances that write the table
@@ -21,12 +21,20 @@ import (
 // any error, or a crash, call it again on any instance to resume, or call
 // Table.DropIndex. Concurrent calls are safe.
 func (x *Index[I, K, V]) BuildIndex(ctx context.Context, db *ledger.DB, options BuildOptions) error {
+	return buildIndex(ctx, db, x.index, options)
+}
+
+func buildIndex(ctx context.Context, db *ledger.DB, d *catalog.IndexDeclaration, options BuildOptions) error {
 	e := engine.UnwrapHandle(db)
 	return e.RunUnboundedOperation(ctx, "build_index", func(ctx context.Context) error {
-		if err := schema.BuildIndex(ctx, e, x.index, options); err != nil || !x.index.ConvertsFunction {
-			return err
+		err := schema.BuildIndex(ctx, e, d, options)
+		if err == nil && d.IsPaginated {
+			err = schema.EnableVersioning(ctx, e, d)
 		}
-		return schema.ConvertIndex(ctx, e, x.index, options)
+		if err == nil && d.ConvertsFunction {
+			err = schema.ConvertIndex(ctx, e, d, options)
+		}
+		return err
 	})
 }
 

@@ -389,7 +389,7 @@ func TestVerifyIndexesFindsEachKindOfFault(t *testing.T) {
 	runDeployment(t, 2, func(t *testing.T, d deployment) {
 		s, db := newSchema("tag"), d.openDatabase()
 		requireSuccess(t, s.putAgent(t, db, firstKey, agent{Tags: []string{"kept", "removed"}}))
-		requireResult(s.byTag.ListPage(t.Context(), db, table.Query{}, ""))(t) // Every index of format 1 is versioned.
+		requireSuccess(t, newSchema("paginated tag").byTag.BuildIndex(t.Context(), db, table.BuildOptions{})) // Every index of format 1 is versioned.
 		writeInternalKey(t, db, head.Write{Key: s.agents.GetInternalKey(firstKey), Value: `{"Tags":["added","kept"]}`})
 		writeInternalKey(t, db, head.Write{Key: table.GetEntryPrefix(1) + requireResult(tuple.EncodeTuple(tuple.Tuple{"constant", firstKey}))(t)})
 		var faults []string

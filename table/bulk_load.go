@@ -119,7 +119,7 @@ func (l *BulkLoad) addTable(d *catalog.TableDeclaration) error {
 		l.sorters[start] = cmp.Or(l.sorters[start], &bulk.Sorter{Directory: l.options.TemporaryDirectory})
 	}
 	addSorter(table.Prefix)
-	for _, index := range table.Indexes {
+	for _, index := range table.ListIndexesAndAggregates() {
 		addSorter(index.Prefix)
 	}
 	l.tables[d] = table
@@ -150,7 +150,12 @@ func sortRecords(records []stagedRecord, sorters map[string]*bulk.Sorter) error 
 		if err = cmp.Or(err, catalog.CheckEntrySizes(entries)); err != nil {
 			return err
 		}
-		encodedManifest := catalog.EncodeManifest(table.NewManifest(entries))
+		subtotals := catalog.Subtotals{}
+		sections, err := catalog.ReplaceContributions(table.Aggregates, nil, record, catalog.SelectStripe(record.Key), subtotals)
+		if err != nil {
+			return err
+		}
+		encodedManifest := catalog.EncodeManifest(append(table.NewManifest(entries), sections...))
 		if valueSize := max(len(record.Value), len(encodedManifest)); valueSize > ledger.MaxValueSize {
 			return fmt.Errorf("%w: the value or the index values of record %v of table %q have %d bytes, the limit is %d",
 				ledger.ErrTooLarge, table.DescribeKey(record.Key), table.Name, valueSize, ledger.MaxValueSize)
@@ -159,6 +164,9 @@ func sortRecords(records []stagedRecord, sorters map[string]*bulk.Sorter) error 
 		addEntry(table.Prefix, tree.Entry{Key: record.Key, Value: encodedManifest + record.Value, Timestamp: uint64(len(encodedManifest))})
 		for _, entry := range entries {
 			addEntry(entry.Index.Prefix, tree.Entry{Key: entry.Key, Value: entry.GetStoredValue()})
+		}
+		for _, entry := range subtotals.ListEntries() {
+			addEntry(table.FindAggregate(entry.Key).Prefix, entry)
 		}
 		if size >= 4*bulk.RunSize || position == len(records)-1 {
 			for start, run := range runs {
@@ -197,7 +205,7 @@ func (l *BulkLoad) CreateDatabase(ctx context.Context, store objectstore.Store, 
 		}
 		digests := make([][]byte, len(starts))
 		err = background.RunParallel(ctx, len(starts), func(ctx context.Context, index int) (err error) {
-			digests[index], err = l.checkPartition(ctx, sorters[starts[index]])
+			digests[index], err = l.checkPartition(ctx, starts[index], sorters[starts[index]])
 			return err
 		})
 		if err != nil {
@@ -205,7 +213,7 @@ func (l *BulkLoad) CreateDatabase(ctx context.Context, store objectstore.Store, 
 		}
 		load := bulk.Load{Client: client, Digest: sha256.Sum256(slices.Concat(digests...))}
 		if !exists {
-			return writePartitions(ctx, load, starts, sorters)
+			return l.writePartitions(ctx, load, starts, sorters)
 		}
 		if isOwn, err := load.HasCreatedDatabase(ctx); err != nil || isOwn {
 			return err
@@ -214,11 +222,21 @@ func (l *BulkLoad) CreateDatabase(ctx context.Context, store objectstore.Store, 
 	})
 }
 
+// visitPartition passes the entries of sorter to visit. In the partition of an aggregate, it adds up those with one key.
+func (l *BulkLoad) visitPartition(ctx context.Context, start string, sorter *bulk.Sorter, visit func(tree.Entry) error) error {
+	for _, table := range l.tables {
+		if table.FindAggregate(start) != nil {
+			return catalog.SumSortedEntries(ctx, sorter, visit)
+		}
+	}
+	return sorter.VisitEntries(ctx, visit)
+}
+
 // checkPartition returns the digest of the entries of sorter, or a *UniquenessError if two have one key.
-func (l *BulkLoad) checkPartition(ctx context.Context, sorter *bulk.Sorter) ([]byte, error) {
+func (l *BulkLoad) checkPartition(ctx context.Context, start string, sorter *bulk.Sorter) ([]byte, error) {
 	hash, previousKey := sha256.New(), ""
 	var e codec.Encoder
-	err := sorter.VisitEntries(ctx, func(entry tree.Entry) error {
+	err := l.visitPartition(ctx, start, sorter, func(entry tree.Entry) error {
 		if entry.Key == previousKey {
 			return l.newUniquenessError(entry)
 		}
@@ -245,11 +263,11 @@ func (l *BulkLoad) newUniquenessError(duplicate tree.Entry) (err error) {
 	return err
 }
 
-func writePartitions(ctx context.Context, load bulk.Load, starts []string, sorters map[string]*bulk.Sorter) error {
+func (l *BulkLoad) writePartitions(ctx context.Context, load bulk.Load, starts []string, sorters map[string]*bulk.Sorter) error {
 	return load.CreateDatabase(ctx, starts, func(writers []*bulk.Writer, loadTime uint64) error {
 		return background.RunParallel(ctx, len(starts), func(ctx context.Context, index int) error {
 			writers[index].SetHistoryBounds(head.HistoryFloors{head.NewLoadFloor(loadTime)}, loadTime)
-			return sorters[starts[index]].VisitEntries(ctx, func(entry tree.Entry) error {
+			return l.visitPartition(ctx, starts[index], sorters[starts[index]], func(entry tree.Entry) error {
 				encodedManifest := entry.Value[:entry.Timestamp]
 				entry.Value, entry.Timestamp, entry.Transaction = entry.Value[entry.Timestamp:], loadTime, tree.TransactionID(load.Digest[:])
 				if err := writers[index].AddVersion(entry); err != nil || encodedManifest == "" {

@@ -67,17 +67,26 @@ func DeclareUniqueIndex[I, K, V any](table *Table[K, V], name string, options ..
 
 func declareIndex[I, K, V any](table *Table[K, V], d *catalog.IndexDeclaration, options []IndexOption) *Index[I, K, V] {
 	index, sources := newIndex[I](table, d, options)
-	fields, err := indexfield.ResolveSources(sources, reflect.TypeFor[K](), reflect.TypeFor[V](), reflect.TypeFor[I]())
+	if len(sources) == 0 && d.Aggregate == nil {
+		panic(fmt.Sprintf("table: declaration of %v: it has 0 fields, expected an OnField or OnKeyField", d))
+	}
+	d.Fields = table.resolveFields(d, sources, reflect.TypeFor[I]())
+	d.IsMultivalued = d.Fields.IsMultivalued()
+	table.addIndex(d, nil)
+	return index
+}
+
+// resolveFields returns the stored form of sources, which give a value of resultType in d. It panics if they do not fit the types.
+func (t *Table[K, V]) resolveFields(d *catalog.IndexDeclaration, sources []indexfield.Source, resultType reflect.Type) *indexfield.Definition {
+	fields, err := indexfield.ResolveSources(sources, reflect.TypeFor[K](), reflect.TypeFor[V](), resultType)
 	if err != nil {
 		panic(fmt.Sprintf("table: declaration of %v: %v", d, err))
 	}
-	_, isJSON := table.listing.records.values.(JSONCodec[V])
-	if _, isRawJSON := any(table.listing.records.values).(BytesCodec[json.RawMessage]); fields.UsesValue() && !isJSON && !isRawJSON {
+	_, isJSON := t.listing.records.values.(JSONCodec[V])
+	if _, isRawJSON := any(t.listing.records.values).(BytesCodec[json.RawMessage]); fields.UsesValue() && !isJSON && !isRawJSON {
 		panic(fmt.Sprintf("table: declaration of %v: OnField needs JSONCodec or BytesCodec[json.RawMessage]; use an index function", d))
 	}
-	d.Fields, d.IsMultivalued = fields, fields.IsMultivalued()
-	table.addIndex(d, nil)
-	return index
+	return fields
 }
 
 // indexQueryCodec applies the transforms of a declared index to the results of values.

@@ -68,6 +68,12 @@ func declareIndexes(agents *table.Table[agentKey, agent], indexNames ...string) 
 	if slices.Contains(indexNames, "staged name") {
 		s.byName = table.NewUniqueIndex(agents, "name", getName, table.WithoutZeroValue(), table.WithStagedRollout())
 	}
+	if slices.Contains(indexNames, "paginated name") {
+		s.byName = table.NewUniqueIndex(agents, "name", getName, table.WithoutZeroValue(), table.WithPagination())
+	}
+	if slices.Contains(indexNames, "paginated tag") {
+		s.byTag = table.NewMultivaluedIndex(agents, "tag", func(_ agentKey, a agent) []string { return a.Tags }, table.WithPagination())
+	}
 	if slices.Contains(indexNames, "placement") {
 		s.byPlacement = table.NewIndex(agents, "placement", func(_ agentKey, a agent) placementKey { return placementKey{a.Region, a.Revision} })
 	}

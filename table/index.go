@@ -47,6 +47,11 @@ func WithoutZeroValue() IndexOption { return func(o *indexOptions) { o.IsSparse 
 // part of the stored definition, so a later release can remove it.
 func WithStagedRollout() IndexOption { return func(o *indexOptions) { o.IsStaged = true } }
 
+// WithPagination makes ListPage, a long ScanRecords and WaitForChange use only the partitions of the index and of the records that they return.
+// Without it, they send requests to every partition of the table. In return, every put rewrites the record's entries, even if they are unchanged.
+// For an existing index, BuildIndex applies it. It then lasts until the index is dropped, and also binds programs without the option.
+func WithPagination() IndexOption { return func(o *indexOptions) { o.IsPaginated = true } }
+
 // WithVersion sets the version of the index's function, which is 0 by default.
 // A function whose results change needs a new version or a new name: the stored
 // entries are then refused with ErrSchemaMismatch instead of being trusted.

@@ -6,13 +6,13 @@ import (
 	"errors"
 	"fmt"
 	"iter"
-	"math"
 
 	"github.com/nuvola-fleet/ledger"
 	"github.com/nuvola-fleet/ledger/internal/base/failure"
 	"github.com/nuvola-fleet/ledger/internal/catalog"
 	"github.com/nuvola-fleet/ledger/internal/engine"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
+	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
 	"github.com/nuvola-fleet/ledger/internal/format/tree"
 	"github.com/nuvola-fleet/ledger/internal/indexing"
 	"github.com/nuvola-fleet/ledger/internal/jobs/schema"
@@ -112,19 +112,19 @@ type snapshotRead struct {
 	index   *catalog.BoundIndex
 	scan    read.Scan
 	options read.Options
-	// isReadOnly means that the database has refused to make index versioned.
-	isReadOnly bool
+	// isCatalogCurrent means that index is from a catalog that was current during the call.
+	isCatalogCurrent bool
 }
 
 func (r snapshotRead) isUnversioned() bool { return r.index != nil && !r.index.IsVersioned() }
 
-// errUnversioned is the result of a snapshot read that needs a versioned index.
+// errUnversioned repeats a snapshot read with the current catalog. Another instance may have made its index versioned, and opened its cursor.
 var errUnversioned = errors.New("the index is not versioned")
 
-// runSnapshotRead calls run with the read of query, and again once the index has been replaced or versioned.
+// runSnapshotRead calls run with the read of query, and again if its catalog may be outdated.
 func (l listing[K, V]) runSnapshotRead(ctx context.Context, e *engine.Engine, query Query, options []ledger.ReadOption, run func(snapshotRead) error) (err error) {
-	for isReadOnly := false; ; {
-		r := snapshotRead{layout: l.records.getQueryLayout(query), options: read.BuildOptions(options), isReadOnly: isReadOnly}
+	for isCatalogCurrent := false; ; {
+		r := snapshotRead{layout: l.records.getQueryLayout(query), options: read.BuildOptions(options), isCatalogCurrent: isCatalogCurrent}
 		if l.index != nil {
 			if r.index, err = catalog.BindReadableIndex(ctx, e, l.index, r.options.AsOf); err != nil {
 				return err
@@ -142,9 +142,8 @@ func (l listing[K, V]) runSnapshotRead(ctx context.Context, e *engine.Engine, qu
 		case errors.Is(err, failure.ErrFenced):
 			err = catalog.ReplaceFencedCatalog(ctx, e, r.index.Catalog.Version)
 		case errors.Is(err, errUnversioned):
-			if err = schema.WaitForVersioning(ctx, e, l.index); errors.Is(err, ledger.ErrReadOnly) && !isReadOnly {
-				isReadOnly, err = true, nil
-			}
+			_, err = catalog.LoadCatalog(ctx, e)
+			isCatalogCurrent = true
 		default:
 			return err
 		}
@@ -167,13 +166,16 @@ func (r snapshotRead) loadVersions(ctx context.Context, e *engine.Engine, snapsh
 // snapshot, on any instance, until a removal destroys its history. The query must be the same,
 // except for Limit.
 //
-// The first ListPage of an index also takes requests to every partition of the table. From
-// then on, an update of a record rewrites its entries in that index even if they are unchanged.
+// On an index without WithPagination, the first of several pages also takes requests to every partition of the table.
 func (l listing[K, V]) ListPage(ctx context.Context, db *ledger.DB, query Query, cursor string, options ...ledger.ReadOption) (page Page[K, V], err error) {
 	e := engine.UnwrapHandle(db)
 	err = e.RunOperation(ctx, "list_page", func(ctx context.Context) error {
 		return l.runSnapshotRead(ctx, e, query, options, func(r snapshotRead) error {
-			if r.isUnversioned() && !r.isReadOnly {
+			if r.isUnversioned() && !r.isCatalogCurrent {
+				if cursor == "" && r.options.AsOf == nil && query.Limit <= ledger.MaxPageSize {
+					page.Records, err = l.loadShortRange(ctx, e, query, min(cmp.Or(query.Limit, read.DefaultPageSize), maxShortRangeCount), options)
+					return err
+				}
 				return errUnversioned
 			}
 			if cursor == "" {
@@ -227,13 +229,13 @@ func (l listing[K, V]) explainCursorMismatch(ctx context.Context, e *engine.Engi
 }
 
 // ScanRecords yields all of query from one snapshot, in bounded memory. An error ends it.
-// Without ledger.AsOf, a scan of more than 256 records of an index affects that as ListPage does.
+// Without ledger.AsOf, a scan of more than 256 records of an index starts as ListPage does.
 func (l listing[K, V]) ScanRecords(ctx context.Context, db *ledger.DB, query Query, options ...ledger.ReadOption) iter.Seq2[Record[K, V], error] {
 	e := engine.UnwrapHandle(db)
 	return engine.NewIterator(ctx, e, "scan", func(ctx context.Context, yield func(Record[K, V]) bool) error {
 		return l.runSnapshotRead(ctx, e, query, options, func(r snapshotRead) error {
-			if r.isUnversioned() && r.options.AsOf == nil && !r.isReadOnly {
-				return l.scanInTransaction(ctx, e, query, read.BuildOptions(options), yield)
+			if r.isUnversioned() && r.options.AsOf == nil && !r.isCatalogCurrent {
+				return l.scanInTransaction(ctx, e, query, options, yield)
 			}
 			if err := r.coverRecords(ctx, e); err != nil {
 				return err
@@ -252,19 +254,35 @@ func (l listing[K, V]) ScanRecords(ctx context.Context, db *ledger.DB, query Que
 	})
 }
 
-// maxUnversionedScanCount is the most records that a scan reads in a transaction, to leave its index unversioned.
-const maxUnversionedScanCount = 256
+// maxShortRangeCount is the most records of an unversioned index that a listing reads in a transaction, instead of a snapshot of the table.
+const maxShortRangeCount = 256
 
-// scanInTransaction passes the records of query to yield, or returns errUnversioned if there are too many.
-func (l listing[K, V]) scanInTransaction(ctx context.Context, e *engine.Engine, query Query, options read.Options, yield func(Record[K, V]) bool) error {
-	var records []Record[K, V]
-	query.Limit = min(cmp.Or(query.Limit, math.MaxInt), maxUnversionedScanCount+1)
-	err := e.RunReadTransaction(ctx, options, func(tx *engine.ReadTx) (err error) {
+// loadShortRange returns the records of query, whatever its Limit, or errUnversioned if there are more than maxCount.
+func (l listing[K, V]) loadShortRange(ctx context.Context, e *engine.Engine, query Query, maxCount int, options []ledger.ReadOption) ([]Record[K, V], error) {
+	query.Limit = maxCount + 1
+	records, err := l.loadPage(ctx, e, query, options)
+	if err == nil && len(records) > maxCount {
+		return nil, errUnversioned
+	}
+	return records, err
+}
+
+// loadPage is LoadRange as a part of the caller's operation.
+func (l listing[K, V]) loadPage(ctx context.Context, e *engine.Engine, query Query, options []ledger.ReadOption) (records []Record[K, V], err error) {
+	err = e.RunReadTransaction(ctx, read.BuildOptions(options), func(tx *engine.ReadTx) (err error) {
 		records, err = l.getPage(tx.GetRun(), query)
 		return err
 	})
-	if err == nil && len(records) > maxUnversionedScanCount {
-		return errUnversioned
+	return records, err
+}
+
+// scanInTransaction passes the records of query to yield, or returns errUnversioned if there are too many.
+func (l listing[K, V]) scanInTransaction(ctx context.Context, e *engine.Engine, query Query, options []ledger.ReadOption, yield func(Record[K, V]) bool) (err error) {
+	var records []Record[K, V]
+	if query.Limit > 0 && query.Limit <= maxShortRangeCount {
+		records, err = l.loadPage(ctx, e, query, options)
+	} else {
+		records, err = l.loadShortRange(ctx, e, query, maxShortRangeCount, options)
 	}
 	for _, record := range records {
 		if err != nil || !yield(record) {
@@ -319,9 +337,13 @@ func readInRun[T any](reader ledger.Reader, read func(*engine.Run) (T, error)) (
 }
 
 // coverRecords gives r a snapshot that is valid for the records too, if its index is not versioned and it has none.
-func (r *snapshotRead) coverRecords(ctx context.Context, e *engine.Engine) (err error) {
+func (r *snapshotRead) coverRecords(ctx context.Context, e *engine.Engine) error {
 	if r.isUnversioned() && r.options.AsOf == nil {
-		r.options.AsOf, err = catalog.OpenSnapshot(context.WithValue(ctx, catalog.AdmittedContextKey{}, true), e, r.index.Table.GetAllKeys(), r.index.GetAllKeys())
+		timestamp, err := e.GetReader().SelectPresent(ctx, keyrange.NewSet(r.index.Table.GetAllKeys(), r.scan.Keys), r.index.Stored.ReadyTimestamp)
+		if err != nil {
+			return err
+		}
+		r.options.AsOf = read.NewSnapshot(timestamp)
 	}
-	return err
+	return nil
 }

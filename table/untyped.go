@@ -71,14 +71,23 @@ func NewUntypedCollection(info CollectionInfo) *UntypedCollection {
 
 // GetIndex returns the index of c.Info that has name, or ledger.ErrNotFound.
 func (c *UntypedCollection) GetIndex(name string) (*UntypedIndex, error) {
-	position := slices.IndexFunc(c.Info.Indexes, func(index IndexInfo) bool { return index.Name == name })
-	if position < 0 {
-		return nil, fmt.Errorf("%w: %s %q has no index %q", ledger.ErrNotFound, c.Info.Kind, c.Info.Name, name)
+	d, info, err := c.findIndex(name, false)
+	if err != nil {
+		return nil, err
 	}
-	info, records := c.Info.Indexes[position], c.listing.records
-	d := catalog.ParseDefinition(info)
-	d.Table = catalog.NewTableDeclaration(records.Layout, records.name, c.Info.KeyTypes)
-	return &UntypedIndex{listing[tuple.Tuple, []byte]{records, d, indexQueryCodec{untypedKeys(d.ValueTypes), d}}, info}, nil
+	return &UntypedIndex{listing[tuple.Tuple, []byte]{c.listing.records, d, indexQueryCodec{untypedKeys(d.ValueTypes), d}}, info}, nil
+}
+
+func (c *UntypedCollection) findIndex(name string, isAggregate bool) (*catalog.IndexDeclaration, IndexInfo, error) {
+	position := slices.IndexFunc(c.Info.Indexes, func(index IndexInfo) bool { return index.Name == name && index.IsAggregate() == isAggregate })
+	if position < 0 {
+		kind := "index"
+		if isAggregate {
+			kind = "count or sum"
+		}
+		return nil, IndexInfo{}, fmt.Errorf("%w: %s %q has no %s %q", ledger.ErrNotFound, c.Info.Kind, c.Info.Name, kind, name)
+	}
+	return catalog.NewStoredDeclaration(c.Info).GetIndexes()[position], c.Info.Indexes[position], nil
 }
 
 // untypedKeys is the keyCodec of tuples with these element types.

@@ -26,6 +26,10 @@ const (
 	// has never had an index. Index and Value are empty. To repair it, build an index if the table has never had one,
 	// verify again, and call DeleteRecord for each reported key, in a transaction that finds no record there.
 	OrphanedManifest = tabletype.OrphanedManifest
+	// WrongTotal means that the count or sum of Value differs from that of the records. Key is empty.
+	WrongTotal = tabletype.WrongTotal
+	// WrongContribution means that the next write of a record would not subtract what it adds to a count or sum. Value is empty.
+	WrongContribution = tabletype.WrongContribution
 )
 
 // IndexFault is a disagreement between an index and the record with Key.
@@ -34,7 +38,7 @@ type IndexFault = tabletype.IndexFault
 // VerifyReport is the result of Table.VerifyIndexes. The indexes are correct if FaultCount is 0.
 type VerifyReport = tabletype.VerifyReport
 
-// VerifyIndexes compares the table's ready indexes with its records, in both
+// VerifyIndexes compares the table's ready indexes, counts and sums with its records, in both
 // directions, in one snapshot and in bounded memory. It can run beside writers.
 // The usual cause of a fault is an index function that changed without WithVersion.
 // To repair an index, drop and build it.

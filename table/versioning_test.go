@@ -52,7 +52,45 @@ func TestUpdateSkipsUnchangedEntries(t *testing.T) {
 	})
 }
 
+// openCursor returns the cursor after the first page of the index "name". It first builds the declaration indexName.
+func openCursor(t *testing.T, db *ledger.DB, indexName string, query table.Query) string {
+	index := newSchema(indexName).byName
+	requireSuccess(t, index.BuildIndex(t.Context(), db, table.BuildOptions{}))
+	return requireResult(index.ListPage(t.Context(), db, query, ""))(t).Cursor
+}
+
+func TestOnlyDeclarationMakesIndexVersioned(t *testing.T) {
+	const agentCount = 300
+	runDeployment(t, 2, func(t *testing.T, d deployment) {
+		s, writer, reader, ctx := newSchema("name"), d.openInstance(fixedLatency), d.openDatabase(), t.Context()
+		s.insertAgents(t, writer.DB, agentCount, 2)
+		countUpdatePuts := func() int {
+			s.putRevisions(t, writer.DB, 2, 1, 1)
+			return int(measureCost(writer, func() { s.putRevisions(t, writer.DB, 2, 2, 1) }).putCount)
+		}
+		paginated := newSchema("paginated name").byName
+		requireResult(paginated.ListPage(ctx, reader, table.Query{}, ""))(t)
+		requireResult(collectRecords(paginated.ScanRecords(ctx, reader, table.Query{})))(t)
+		waitContext, cancel := context.WithTimeout(ctx, time.Minute)
+		defer cancel()
+		requireError(t, paginated.WaitForChange(waitContext, reader, table.Query{}), context.DeadlineExceeded)
+		if putCount := countUpdatePuts(); putCount != 1 {
+			t.Errorf("after the reads: putCount=%d, expected 1", putCount)
+		}
+		requireSuccess(t, paginated.BuildIndex(ctx, reader, table.BuildOptions{}))
+		if putCount := countUpdatePuts(); putCount == 1 {
+			t.Error("after BuildIndex: putCount=1, expected the PUTs of the index too")
+		}
+	})
+}
+
 func TestIndexCursorHasExactlyTheEarlierUpdates(t *testing.T) {
+	for _, indexName := range []string{"name", "paginated name"} {
+		t.Run(indexName, func(t *testing.T) { checkCursorHasEarlierUpdates(t, indexName) })
+	}
+}
+
+func checkCursorHasEarlierUpdates(t *testing.T, indexName string) {
 	for _, offset := range []time.Duration{-time.Hour, time.Hour} {
 		runDeployment(t, 2, func(t *testing.T, d deployment) {
 			s, writer, query := newSchema("name"), d.openDatabase(withClockOffset(offset)), table.Query{Limit: 1}
@@ -61,7 +99,7 @@ func TestIndexCursorHasExactlyTheEarlierUpdates(t *testing.T) {
 			cursors := map[int]string{}
 			for revision := 2; revision <= 4; revision++ {
 				s.putRevisions(t, writer, 2, revision, 1)
-				cursors[revision] = requireResult(s.byName.ListPage(t.Context(), d.openDatabase(), query, ""))(t).Cursor
+				cursors[revision] = openCursor(t, d.openDatabase(), indexName, query)
 			}
 			cursors[1] = requireResult(s.byName.ListPage(t.Context(), writer, query, "", asOf))(t).Cursor
 			for revision, cursor := range cursors {
@@ -72,8 +110,14 @@ func TestIndexCursorHasExactlyTheEarlierUpdates(t *testing.T) {
 	}
 }
 
-// The writer has intents during each step of the first ListPage, and a clock that would put its commit below the cursor.
+// The writer has intents during each step of BuildIndex and ListPage, and a clock that would put its commit below the cursor.
 func TestIndexCursorIsRepeatableBesidePausedWriter(t *testing.T) {
+	for _, indexName := range []string{"name", "paginated name"} {
+		t.Run(indexName, func(t *testing.T) { checkCursorBesidePausedWriter(t, indexName) })
+	}
+}
+
+func checkCursorBesidePausedWriter(t *testing.T, indexName string) {
 	for step := range 24 {
 		runDeployment(t, 3, func(t *testing.T, d deployment) {
 			s, reader, query := newSchema("name"), d.openDatabase(), table.Query{Limit: 1}
@@ -88,11 +132,15 @@ func TestIndexCursorIsRepeatableBesidePausedWriter(t *testing.T) {
 				s.putRevisions(t, writer, 3, 1, 1)
 			})
 			time.Sleep(6*roundTrip + roundTrip/2)
-			cursor := requireResult(s.byName.ListPage(t.Context(), reader, query, ""))(t).Cursor
+			cursor := openCursor(t, reader, indexName, query)
 			close(resumed)
 			before := requireResult(s.byName.ListPage(t.Context(), reader, query, cursor))(t).Records
 			writers.Wait()
-			requireRevisions(t, append(before, requireResult(s.byName.ListPage(t.Context(), d.openDatabase(), query, cursor))(t).Records...), 0, 0)
+			revision := 0
+			if indexName == "name" { // The snapshot of a whole table may have a commit that was in progress.
+				revision = before[0].Value.Revision
+			}
+			requireRevisions(t, append(before, requireResult(s.byName.ListPage(t.Context(), d.openDatabase(), query, cursor))(t).Records...), revision, revision)
 			requireRevisions(t, requireResult(s.byName.ListPage(t.Context(), reader, table.Query{}, ""))(t).Records, 0, 1, 1)
 		})
 	}

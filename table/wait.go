@@ -17,8 +17,8 @@ import (
 
 // WaitForChange reads the partitions of query, and returns when a later commit has written one of its records or, on an
 // index, has written a record into, in or out of query. Across the parents of a group, the deletion of a range of
-// any collection there ends it too. To miss no change since an earlier read, use ledger.DB.WaitUntil. It affects an index as ListPage does.
-// If a read-only database refuses that, it watches all partitions of the table until the first write.
+// any collection there ends it too. To miss no change since an earlier read, use ledger.DB.WaitUntil.
+// On an index without WithPagination, it watches all partitions of the table, and reads query again after each write there.
 func (l listing[K, V]) WaitForChange(ctx context.Context, db *ledger.DB, query Query) error {
 	if query.getInterval() != nil {
 		return fmt.Errorf("%w: the query of a wait has Since or Until", ledger.ErrInvalidArgument)
@@ -32,7 +32,7 @@ func (l listing[K, V]) WaitForChange(ctx context.Context, db *ledger.DB, query Q
 		if wait.IsOpen() && (r.isUnversioned() || r.scan.Keys != keys) {
 			return nil // The index has been dropped, and another one has its name.
 		}
-		if r.isUnversioned() && !r.isReadOnly {
+		if r.isUnversioned() && !r.isCatalogCurrent {
 			return errUnversioned
 		}
 		if r.isUnversioned() || r.index != nil && r.index.IsUnregistered() {

@@ -9,7 +9,7 @@ import (
 	"github.com/nuvola-fleet/ledger/table"
 )
 
-func TestCloseDuringVersioningEndsIndexWaitWithErrClosed(t *testing.T) {
+func TestCloseDuringSnapshotEndsIndexWaitWithErrClosed(t *testing.T) {
 	runDeployment(t, 1, func(t *testing.T, d deployment) {
 		s, connection := newSchema("placement"), scenario.NewConnection(d.database.GetStore())
 		db, result := requireResult(ledger.OpenDatabase(t.Context(), connection))(t), make(chan error, 1)

@@ -32,7 +32,7 @@ func GetEntryPrefix(indexID uint64) string {
 
 func (c *Catalog) bindStoredIndex(d *IndexDeclaration, stored *StoredIndex) (*BoundIndex, error) {
 	if !d.matchesDefinition(stored.Definition) {
-		advice := "drop it, or declare it under a new name"
+		advice := "if this program is outdated, deploy the current release; to change an index, declare it under a new name"
 		if stored.Definition == d.getFunctionDefinition() {
 			advice = "if its fields have the results of its former function, declare it WithFunctionConversion; otherwise " + advice
 		}
@@ -70,7 +70,7 @@ func (x *BoundIndex) IsNewerThan(age time.Duration) bool {
 // BoundTable is a declared table and every index that its writes must maintain in one catalog.
 type BoundTable struct {
 	*TableDeclaration
-	Indexes []*BoundIndex
+	Indexes, Aggregates []*BoundIndex
 	// UnbuiltIndexes has the declared unique indexes that cannot check every value yet, whether or not they are stored.
 	UnbuiltIndexes []*BoundIndex
 	// HasManifests means that the table has, or has had, an index.
@@ -87,13 +87,13 @@ func (c *Catalog) BindTable(d *TableDeclaration) (*BoundTable, error) {
 	for _, stored := range table.Indexes {
 		ordinal := slices.IndexFunc(declared, func(index *IndexDeclaration) bool { return index.Name == stored.Name })
 		if ordinal < 0 {
-			return nil, fmt.Errorf("%w: table %q has index %q, which this program does not declare; declare it, or run: ledger table drop-index %[2]s %[3]s --job ID", ErrSchemaMismatch, d.Name, stored.Name)
+			return nil, newUndeclaredIndexError(d, stored)
 		}
 		index, err := c.bindStoredIndex(declared[ordinal], stored)
 		if err != nil {
 			return nil, err
 		}
-		bound.Indexes = append(bound.Indexes, index)
+		bound.addIndex(index)
 	}
 	bound.HasManifests = len(table.Indexes)+len(table.Dropped) > 0
 	for _, index := range declared {
@@ -102,6 +102,28 @@ func (c *Catalog) BindTable(d *TableDeclaration) (*BoundTable, error) {
 		}
 	}
 	return bound, nil
+}
+
+// newUndeclaredIndexError never advises the drop of a unique index, on which the other releases rely.
+func newUndeclaredIndexError(d *TableDeclaration, stored *StoredIndex) error {
+	advice := fmt.Sprintf("deploy a release that declares it or, to roll it back for all releases, run: ledger table drop-index %s %s --job ID", d.Name, stored.Name)
+	if (tabletype.IndexInfo{Definition: stored.Definition}).IsUnique() {
+		advice = "it keeps values unique, so deploy a release that declares it"
+	}
+	return fmt.Errorf("%w: table %q has index %q, which this program does not declare; %s", ErrSchemaMismatch, d.Name, stored.Name, advice)
+}
+
+func (t *BoundTable) addIndex(index *BoundIndex) {
+	if index.Aggregate != nil {
+		t.Aggregates = append(t.Aggregates, index)
+	} else {
+		t.Indexes = append(t.Indexes, index)
+	}
+}
+
+// ListIndexesAndAggregates returns everything of t that has keys under an index ID.
+func (t *BoundTable) ListIndexesAndAggregates() []*BoundIndex {
+	return slices.Concat(t.Indexes, t.Aggregates)
 }
 
 // IndexEntry is an entry that a record has or needs.
@@ -177,11 +199,15 @@ func (d *TableDeclaration) ComputeEntries(indexes []*BoundIndex, record tree.Ent
 		if index.Fields == nil {
 			values, functionValues = functionValues[0], functionValues[1:]
 		} else if values, err = index.Fields.ComputeValues(recordKey, value, index.IsSparse); err != nil {
-			return nil, fmt.Errorf("%w: record %v does not fit %v: %w", ErrSchemaMismatch, DescribeKey(recordKey), index.IndexDeclaration, err)
+			return nil, index.newMismatchError(recordKey, err)
 		}
 		entries = index.AppendEntries(entries, recordKey, values)
 	}
 	return entries, nil
+}
+
+func (x *BoundIndex) newMismatchError(recordKey string, cause error) error {
+	return fmt.Errorf("%w: record %v does not fit %v: %w", ErrSchemaMismatch, DescribeKey(recordKey), x.IndexDeclaration, cause)
 }
 
 // HasStoredFields reports whether the catalog proves that x computes the values that its entries have.
@@ -258,7 +284,7 @@ func (c *Catalog) BindStoredTable(name string) (*BoundTable, error) {
 	}
 	table := &BoundTable{TableDeclaration: NewStoredDeclaration(info), Catalog: c}
 	for position, index := range stored.Indexes {
-		table.Indexes = append(table.Indexes, &BoundIndex{table.indexes[position], Layout{Prefix: GetEntryPrefix(index.ID)}, index, c})
+		table.addIndex(&BoundIndex{table.indexes[position], Layout{Prefix: GetEntryPrefix(index.ID)}, index, c})
 	}
 	return table, nil
 }

@@ -3,7 +3,9 @@ package catalog
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -23,16 +25,14 @@ type Cache struct {
 	// registrationLock keeps the instance's calls from racing to register tables.
 	registrationLock *semaphore.Weighted
 	// BuildLock keeps its writes from racing to build the indexes of empty tables.
-	BuildLock *semaphore.Weighted
-	// VersioningLock lets its first cursors share one change of the schema.
-	VersioningLock *semaphore.Weighted
+	BuildLock      *semaphore.Weighted
 	initialization sync.Once
 }
 
 func GetCatalogCache(e *engine.Engine) *Cache {
 	cache := engine.GetExtensionState[Cache](e)
 	cache.initialization.Do(func() {
-		cache.registrationLock, cache.BuildLock, cache.VersioningLock = semaphore.NewWeighted(1), semaphore.NewWeighted(1), semaphore.NewWeighted(1)
+		cache.registrationLock, cache.BuildLock = semaphore.NewWeighted(1), semaphore.NewWeighted(1)
 	})
 	return cache
 }
@@ -108,6 +108,11 @@ func UpdateCatalog(ctx context.Context, e *engine.Engine, edit func(*Catalog) (b
 	return c, nil
 }
 
+// RequireCurrentFormat returns ledger.ErrUpgradePending for as long as version 0.4 can use the database.
+func RequireCurrentFormat(ctx context.Context, e *engine.Engine) error {
+	return e.GetResolver().Partitions.Directory.Format.RequireCurrentFormat(ctx)
+}
+
 // RegisterTable returns a catalog that has d. Every write needs such a catalog,
 // so a table that the catalog lacks is empty, and its indexes are complete.
 func RegisterTable(ctx context.Context, e *engine.Engine, d *TableDeclaration) (*Catalog, error) {
@@ -119,11 +124,20 @@ func RegisterTable(ctx context.Context, e *engine.Engine, d *TableDeclaration) (
 	if c := cache.Newest.Load(); c != nil && c.Tables[d.Name] != nil {
 		return c, nil
 	}
+	var formatErr error
+	if slices.ContainsFunc(d.GetIndexes(), func(index *IndexDeclaration) bool { return index.Aggregate != nil }) {
+		if formatErr = RequireCurrentFormat(ctx, e); formatErr != nil && !errors.Is(formatErr, ledger.ErrUpgradePending) {
+			return nil, formatErr
+		}
+	}
 	c, err := UpdateCatalog(ctx, e, func(c *Catalog) (bool, error) {
 		if c.Tables[d.Name] != nil {
 			return false, nil
 		}
-		c.AddTable(d)
+		// Version 0.4 compatibility: it cannot maintain an aggregate, so BuildIndex adds those after the finalization.
+		if c.AddTable(d); formatErr != nil {
+			c.Tables[d.Name].Indexes = slices.DeleteFunc(c.Tables[d.Name].Indexes, (*StoredIndex).IsAggregate)
+		}
 		return true, nil
 	})
 	return c, engine.HideUnknownOutcome(err) // The caller has not sent its own writes.

@@ -77,6 +77,8 @@ type StoredIndex struct {
 	// duplicates. Every record has the entries of its values with other hashes.
 	DuplicateHashes []uint64        `json:"duplicate_hashes,omitempty"`
 	Conversion      IndexConversion `json:"conversion,omitzero"`
+	// HasReaders is set in an aggregate whose drop began when it was ready. Writes then keep its totals exact.
+	HasReaders bool `json:"has_readers,omitempty"`
 }
 
 // IndexConversion is set while the entries of a function index are compared with the declared Definition that
@@ -110,6 +112,11 @@ func (c *Catalog) AddTable(d *TableDeclaration) {
 	c.Tables[d.Name] = table
 }
 
+// IsAggregate reports whether x is a count or a sum.
+func (x *StoredIndex) IsAggregate() bool {
+	return tabletype.IndexInfo{Definition: x.Definition}.IsAggregate()
+}
+
 func (c *Catalog) DeleteTable(name string) {
 	delete(c.Tables, name)
 	names := append(slices.DeleteFunc(c.DroppedTables, func(dropped string) bool { return dropped == name }), name)
@@ -124,7 +131,11 @@ func (c *Catalog) IsTableDropped(name string) bool {
 func (c *Catalog) AddIndex(table *StoredTable, d *IndexDeclaration, state tabletype.IndexState) {
 	c.LastIndexID++
 	table.Dropped = slices.DeleteFunc(table.Dropped, d.matchesDropped)
-	table.Indexes = append(table.Indexes, &StoredIndex{Name: d.Name, Definition: d.GetInitialDefinition(), ID: c.LastIndexID, State: state, Versioning: VersioningOff})
+	stored := &StoredIndex{Name: d.Name, Definition: d.GetInitialDefinition(), ID: c.LastIndexID, State: state, Versioning: VersioningOff}
+	if d.IsPaginated && state == tabletype.IndexReady {
+		stored.Versioning = VersioningOn
+	}
+	table.Indexes = append(table.Indexes, stored)
 }
 
 func (d *TableDeclaration) NewDroppedError() error {
@@ -172,12 +183,10 @@ func DecodeCatalog(entry tree.Entry) (*Catalog, error) {
 
 // versioningState says whether the entries of an index name the versions of their records.
 //
-// An update of a record leaves its unchanged entries alone, so a read takes the records from its
-// own transaction. A cursor cannot: its snapshot covers only the partitions of the index. The first
-// cursor therefore makes the index versioned, for good. Every write then rewrites all its entries,
-// and the version of a record is that at the timestamp of its entry or, if that is
-// higher, at StoredIndex.VersionedTimestamp. See journal/table-api-cost.md.
-// A read-only database refuses that change, so a cursor there takes a snapshot of the table's partitions too.
+// An update of a record leaves its unchanged entries alone, so a read takes the records from its own transaction, and a cursor
+// needs a snapshot of the table's partitions too. In a versioned index, every write rewrites all entries of its record, and the version
+// of a record is that at the timestamp of its entry or, if that is higher, at StoredIndex.VersionedTimestamp. A snapshot of
+// the index's partitions then suffices. An index stays versioned for good. See journal/table-api-cost.md.
 type versioningState string
 
 const (

@@ -33,6 +33,10 @@ type IndexDeclaration struct {
 	// Fields is nil for a function index. With ConvertsFunction, d also binds to a function index with its types and options.
 	Fields           *indexfield.Definition
 	ConvertsFunction bool
+	// Aggregate is nil unless d is a count or a sum.
+	Aggregate *Aggregate
+	// IsPaginated means that BuildIndex, or the registration of the table, makes the index versioned.
+	IsPaginated bool
 
 	IsUnique, IsMultivalued, IsSparse, IsStaged bool
 	Version                                     uint64
@@ -49,10 +53,14 @@ func (d *IndexDeclaration) getFunctionDefinition() string {
 
 // GetDefinition returns the text by which a program recognizes a stored index as the one that it declares.
 func (d *IndexDeclaration) GetDefinition() string {
-	if d.Fields == nil {
-		return d.getFunctionDefinition()
+	definition := d.getFunctionDefinition()
+	if d.Aggregate != nil {
+		definition += aggregateSeparator + d.Aggregate.String()
 	}
-	return d.getFunctionDefinition() + fieldsSeparator + d.Fields.String()
+	if d.Fields != nil {
+		definition += fieldsSeparator + d.Fields.String()
+	}
+	return definition
 }
 
 // GetInitialDefinition returns the definition with which d is added to the catalog. Programs with the function may still need it.
@@ -76,6 +84,10 @@ func ParseDefinition(i tabletype.IndexInfo) *IndexDeclaration {
 	valueTypes, options := tupletext.CutElementTypes(i.Definition)
 	d := &IndexDeclaration{Name: i.Name, ValueTypes: valueTypes}
 	_, _ = fmt.Sscanf(options, indexOptionsFormat, &d.IsUnique, &d.IsMultivalued, &d.IsSparse, &d.Version)
+	if i.IsAggregate() {
+		_, options, _ = strings.Cut(options, aggregateSeparator)
+		d.Aggregate, options = cutAggregate(options)
+	}
 	if _, text, isDeclared := strings.Cut(options, fieldsSeparator); isDeclared {
 		if fields, err := indexfield.ParseDefinition(text, valueTypes); err == nil {
 			d.Fields, d.IsMultivalued = fields, fields.IsMultivalued()

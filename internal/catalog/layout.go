@@ -23,6 +23,7 @@ import (
 //	                                      a record in a group; parent is the first length elements of its key
 //	(the key of a record) manifestSuffix  the list of that record's index entries
 //	entryTag indexID value [key]          an index entry; a unique one has the key as its value
+//	entryTag indexID value stripe         a subtotal of a count or sum
 const (
 	CatalogTag     = "a"
 	CheckpointTag  = "b"

@@ -3,6 +3,7 @@ package catalog
 import (
 	"context"
 	"fmt"
+	"math/big"
 	"slices"
 	"strings"
 
@@ -23,14 +24,25 @@ const ManifestSuffix = "#"
 // Every transaction that adds or removes an entry updates the manifest. An index
 // has no section if the record precedes its backfill, if it is being dropped, or if the entries were
 // written in format 1. A section of a dropped index stays until the record's next write.
-type Manifest []manifestSection
+type Manifest []ManifestSection
 
-// manifestSection has the encoded values of a record in one index, in order.
-type manifestSection struct {
-	indexID  uint64
-	isUnique bool
-	Values   []string
+// ManifestSection has the encoded values of a record in one index, in order.
+type ManifestSection struct {
+	indexID uint64
+	kind    sectionKind
+	Values  []string
+	// In an aggregate, the record has added the decimal amount to the subtotal of each value in Stripe.
+	Stripe uint64
+	amount string
 }
+
+type sectionKind byte
+
+const (
+	sectionIndex sectionKind = iota
+	sectionUniqueIndex
+	sectionAggregate
+)
 
 // NewManifest returns the manifest of a record that has entries. A dropping index has no section:
 // it may never have been fenced in, and a writer that does not know it would orphan the manifest.
@@ -44,12 +56,15 @@ func (t *BoundTable) NewManifest(entries []IndexEntry) (m Manifest) {
 }
 
 func (m Manifest) FindSection(index *BoundIndex) int {
-	return slices.IndexFunc(m, func(section manifestSection) bool { return section.indexID == index.Stored.ID })
+	return slices.IndexFunc(m, func(section ManifestSection) bool { return section.indexID == index.Stored.ID })
 }
 
 // SetSection returns m with a section that has those of entries that belong to index.
 func (m Manifest) SetSection(index *BoundIndex, entries []IndexEntry) Manifest {
-	section := manifestSection{index.Stored.ID, index.IsUnique, SelectValues(index, entries)}
+	section := ManifestSection{indexID: index.Stored.ID, Values: SelectValues(index, entries)}
+	if index.IsUnique {
+		section.kind = sectionUniqueIndex
+	}
 	if position := m.FindSection(index); position >= 0 {
 		m[position] = section
 		return m
@@ -71,8 +86,12 @@ func EncodeManifest(m Manifest) string {
 	var e codec.Encoder
 	for _, section := range m {
 		e.PutUint(section.indexID)
-		e.PutBool(section.isUnique)
+		e.PutByte(byte(section.kind))
 		codec.PutList(&e, section.Values, (*codec.Encoder).PutString)
+		if section.kind == sectionAggregate {
+			e.PutUint(section.Stripe)
+			e.PutString(section.amount)
+		}
 	}
 	return string(e.Bytes)
 }
@@ -80,7 +99,15 @@ func EncodeManifest(m Manifest) string {
 func DecodeManifest(encoded string) (m Manifest, err error) {
 	d := codec.NewDecoder(encoded)
 	for d.GetRemainingSize() > 0 {
-		m = append(m, manifestSection{d.GetUint(), d.GetBool(), codec.GetList(d, (*codec.Decoder).GetString)})
+		section := ManifestSection{indexID: d.GetUint(), kind: sectionKind(d.GetByte()), Values: codec.GetList(d, (*codec.Decoder).GetString)}
+		if section.kind >= sectionAggregate {
+			section.Stripe, section.amount = d.GetUint(), d.GetString()
+			if _, isValid := new(big.Int).SetString(section.amount, 10); !isValid || section.kind > sectionAggregate {
+				d.RecordError("the kind or the amount of a section is invalid")
+				break
+			}
+		}
+		m = append(m, section)
 	}
 	return m, d.FinishDecoding()
 }
@@ -165,16 +192,20 @@ func (x *BoundIndex) CheckManifest(record StoredRecord, computed []string) error
 var ErrChangedFunction = fmt.Errorf("%w: the function", ErrSchemaMismatch)
 
 func (x *BoundIndex) NewChangedFunctionError(key string) error {
-	return fmt.Errorf("%w of %v does not return the values that are stored for record %v; restore the function, or drop the index and build it with a higher WithVersion",
+	return fmt.Errorf("%w of %v does not return the values that are stored for record %v; deploy the release that has the stored function, or declare the new function under a new name",
 		ErrChangedFunction, x.IndexDeclaration, x.Table.DescribeKey(key))
 }
 
-// ListManifestKeys returns the keys of the entries that a stored manifest of d lists, by index ID.
+// ListManifestKeys returns the keys of the entries and subtotals that a stored manifest of d lists, by index ID.
 func (d *TableDeclaration) ListManifestKeys(stored tree.Entry) (map[uint64][]string, error) {
 	m, err := DecodeManifest(stored.Value)
 	keys, recordKey := make(map[uint64][]string, len(m)), d.GetTupleKey(strings.TrimSuffix(stored.Key, ManifestSuffix))
 	for _, section := range m {
-		index := &BoundIndex{IndexDeclaration: &IndexDeclaration{IsUnique: section.isUnique}, Layout: Layout{Prefix: GetEntryPrefix(section.indexID)}}
+		if section.kind == sectionAggregate {
+			keys[section.indexID] = section.listSubtotalKeys()
+			continue
+		}
+		index := &BoundIndex{IndexDeclaration: &IndexDeclaration{IsUnique: section.kind == sectionUniqueIndex}, Layout: Layout{Prefix: GetEntryPrefix(section.indexID)}}
 		keys[section.indexID] = ListEntryKeys(index.AppendEntries(nil, recordKey, section.Values))
 	}
 	return keys, err

@@ -84,7 +84,7 @@ func (s *RunState) getFinalEntries(change *recordChange) ([]catalog.IndexEntry, 
 
 // finishWrites completes the writes of the closure, from the old and the final state of each record.
 func (s *RunState) finishWrites() error {
-	if err := s.readOldRecords(); err != nil {
+	if err := s.readOldRecords(s.changes); err != nil {
 		return err
 	}
 	for _, change := range s.changes {
@@ -101,20 +101,25 @@ func (s *RunState) finishWrites() error {
 	if err := s.writeEntries(); err != nil {
 		return err
 	}
+	deltas := catalog.Subtotals{}
 	for _, change := range s.changes {
-		var final catalog.Manifest
+		final, err := s.replaceContributions(change, change.bound.Aggregates, deltas)
+		if err != nil {
+			return err
+		}
 		if !change.final.IsTombstone() {
-			final = change.bound.NewManifest(change.finalEntries)
+			final = append(change.bound.NewManifest(change.finalEntries), final...)
 		}
 		catalog.WriteManifest(s.Transaction, change.old, final)
 	}
+	deltas.WriteDeltas(s.Transaction)
 	return nil
 }
 
-// readOldRecords sets bound and old in every change. It reads in parallel.
-func (s *RunState) readOldRecords() (err error) {
+// readOldRecords sets bound and old in each of changes. It reads in parallel.
+func (s *RunState) readOldRecords(changes []*recordChange) (err error) {
 	var keys []string
-	for _, change := range s.changes {
+	for _, change := range changes {
 		if change.bound, err = s.bindTable(change.table); err != nil {
 			return err
 		}
@@ -143,7 +148,7 @@ func (s *RunState) requireReadableValue(change *recordChange) error {
 	if !recordvalue.HasEnvelope(change.final.Value) {
 		return nil
 	}
-	if err := s.Engine.GetResolver().Partitions.Directory.Format.RequireCurrentFormat(s.Context); err != nil {
+	if err := catalog.RequireCurrentFormat(s.Context, s.Engine); err != nil {
 		return fmt.Errorf("store a schema version in table %q: %w", change.table.Name, err)
 	}
 	return nil

@@ -180,18 +180,19 @@ func (s *RunState) mayPrecedeBackfill(index *catalog.BoundIndex) bool {
 
 // ReadIndex returns the entries of scan, and the version of the record that each names.
 func (s *RunState) ReadIndex(index *catalog.BoundIndex, scan read.Scan) (entries, versions []tree.Entry, err error) {
-	if len(s.changes) == 0 {
-		entries, err = s.getStoredEntries(scan)
-	} else {
-		entries, err = s.getEntriesWithChanges(index, scan)
-	}
-	if err == nil {
+	if entries, err = s.getEntries(index, scan); err == nil {
 		versions, err = index.LoadVersions(s.Context, s.Engine, s.Source, s.Options.AsOf, entries)
 	}
 	if s.Options.AsOf == nil && errors.Is(err, ledger.ErrHistoryUnavailable) {
 		err = engine.ErrRerun // A record was erased after its entry was read.
 	}
 	return entries, versions, s.recordFailure(err)
+}
+
+// ReadEntries is ReadIndex without the records.
+func (s *RunState) ReadEntries(index *catalog.BoundIndex, scan read.Scan) ([]tree.Entry, error) {
+	entries, err := s.getEntries(index, scan)
+	return entries, s.recordFailure(err)
 }
 
 // ReadUniqueValue returns the record, if any, that has the encoded value in index.
@@ -245,8 +246,11 @@ func (s *RunState) getStoredEntries(scan read.Scan) ([]tree.Entry, error) {
 	return entries, nil
 }
 
-// getEntriesWithChanges returns the entries of scan as the run's record writes would leave them.
-func (s *RunState) getEntriesWithChanges(index *catalog.BoundIndex, scan read.Scan) (entries []tree.Entry, err error) {
+// getEntries returns the entries of scan as the run's record writes would leave them.
+func (s *RunState) getEntries(index *catalog.BoundIndex, scan read.Scan) (entries []tree.Entry, err error) {
+	if len(s.changes) == 0 {
+		return s.getStoredEntries(scan)
+	}
 	for rest := scan; len(entries) < scan.Limit && !rest.Keys.IsEmpty(); rest.Limit *= 2 {
 		page, err := s.getStoredEntries(rest)
 		if err != nil {

@@ -8,8 +8,9 @@ import (
 
 const (
 	// MaxPageSize is the most entries that one call returns.
-	MaxPageSize     = 10000
-	defaultPageSize = 100
+	MaxPageSize = 10000
+	// DefaultPageSize is the size of a page without a limit.
+	DefaultPageSize = 100
 )
 
 // CheckLimit refuses a negative limit.

@@ -27,13 +27,13 @@ type Page struct {
 	Snapshot *Snapshot
 }
 
-// ListPage returns scan.Limit entries, or defaultPageSize if that is 0,
+// ListPage returns scan.Limit entries, or DefaultPageSize if that is 0,
 // from a new snapshot or from that of cursor.
 func (r Reader) ListPage(ctx context.Context, scan Scan, cursor string, options Options) (Page, error) {
 	if err := checkPageLimit(scan.Limit); err != nil {
 		return Page{}, err
 	}
-	scan.Limit = cmp.Or(scan.Limit, defaultPageSize)
+	scan.Limit = cmp.Or(scan.Limit, DefaultPageSize)
 	digest, pageSize := r.getScanDigest(scan), scan.Limit
 	scan.Limit++ // One more entry tells whether there is another page.
 	if cursor != "" {

@@ -41,6 +41,13 @@ func (i IndexInfo) IsUnique() bool {
 	return strings.HasPrefix(options, "unique=true")
 }
 
+// IsAggregate reports whether the index is a count or a sum.
+func (i IndexInfo) IsAggregate() bool {
+	_, options := tupletext.CutElementTypes(i.Definition)
+	options, _, _ = strings.Cut(options, " fields=")
+	return strings.Contains(options, " aggregate=")
+}
+
 // Kind tells tables, logs and counters apart.
 type Kind string
 

@@ -22,6 +22,10 @@ const (
 	// has never had an index. Index and Value are empty. To repair it, build an index if the table has never had one,
 	// verify again, and call DeleteRecord for each reported key, in a transaction that finds no record there.
 	OrphanedManifest FaultKind = "orphaned manifest"
+	// WrongTotal means that the count or sum of Value differs from that of the records. Key is empty.
+	WrongTotal FaultKind = "wrong total"
+	// WrongContribution means that the next write of a record would not subtract what it adds to a count or sum. Value is empty.
+	WrongContribution FaultKind = "wrong contribution"
 )
 
 // IndexFault is a disagreement between an index and the record with Key.
@@ -32,10 +36,16 @@ type IndexFault struct {
 }
 
 func (f IndexFault) String() string {
-	if f.Kind == OrphanedManifest {
+	switch f.Kind {
+	case OrphanedManifest:
 		return fmt.Sprintf("%s: record %v", f.Kind, f.Key)
+	case WrongTotal:
+		return fmt.Sprintf("index %q: %s: value %v", f.Index, f.Kind, f.Value)
+	case WrongContribution:
+		return fmt.Sprintf("index %q: %s: record %v", f.Index, f.Kind, f.Key)
+	default:
+		return fmt.Sprintf("index %q: %s: value %v, record %v", f.Index, f.Kind, f.Value, f.Key)
 	}
-	return fmt.Sprintf("index %q: %s: value %v, record %v", f.Index, f.Kind, f.Value, f.Key)
 }
 
 // VerifyReport is the result of Table.VerifyIndexes. The indexes are correct if FaultCount is 0.

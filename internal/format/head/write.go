@@ -3,6 +3,7 @@ package head
 import (
 	"crypto/sha256"
 	"fmt"
+	"math/big"
 	"strconv"
 
 	"github.com/nuvola-fleet/ledger/internal/base/config"
@@ -19,6 +20,8 @@ const (
 	OperationDelete
 	OperationInsert
 	OperationCompareAndSet
+	// OperationAdd adds Delta. From format 3 on, a Value is a decimal operand that replaces
+	// Delta and the bounds: the sum can then have any size, and a sum of 0 deletes the key.
 	OperationAdd
 	OperationMerge
 	OperationAppend
@@ -133,7 +136,11 @@ func EvaluateWrite(w *Write, current Value, functions map[config.MergeID]config.
 			message = "the value differs from the expected value"
 		}
 	case OperationAdd:
-		next.Bytes, message = evaluateAdd(w, current)
+		if w.Value == "" {
+			next.Bytes, message = evaluateAdd(w, current)
+		} else {
+			next, message = evaluateUnboundedAdd(w, current)
+		}
 	case OperationMerge:
 		next.Bytes, message = evaluateMerge(w, current, functions[w.Merge])
 	case OperationPut, operationCount:
@@ -160,6 +167,25 @@ func evaluateAdd(w *Write, current Value) (value, message string) {
 		return "", fmt.Sprintf("the sum is outside [%d, %d]", w.Minimum, w.Maximum)
 	}
 	return strconv.FormatInt(sum, 10), ""
+}
+
+func evaluateUnboundedAdd(w *Write, current Value) (next Value, message string) {
+	sum, isValid := new(big.Int).SetString(w.Value, 10)
+	if isValid && current.Exists() {
+		var number *big.Int
+		if number, isValid = new(big.Int).SetString(current.Bytes, 10); isValid {
+			sum.Add(sum, number)
+		}
+		next.Flags = tree.FlagUpdated
+	}
+	switch {
+	case !isValid || w.IsExternal || current.isExternal():
+		return next, "the value or the operand is not a decimal integer"
+	case sum.Sign() == 0:
+		return AbsentValue, ""
+	}
+	next.Bytes = sum.String()
+	return next, ""
 }
 
 func evaluateMerge(w *Write, current Value, function config.MergeFunction) (value, message string) {

@@ -52,7 +52,7 @@ func describeType(goType reflect.Type) (elementType string, size int) {
 // keyType and indexType are valid for package tuple.
 func ResolveSources(sources []Source, keyType, valueType, indexType reflect.Type) (*Definition, error) {
 	targets := listElements(indexType, "")
-	if len(sources) != len(targets) || len(sources) == 0 {
+	if len(sources) != len(targets) {
 		return nil, fmt.Errorf("it has %d fields, expected an OnField or OnKeyField for each of the %d elements of %v", len(sources), len(targets), indexType)
 	}
 	fields := make([]Field, len(sources))

@@ -35,6 +35,8 @@ type storedRecord struct {
 	table       *catalog.BoundTable
 	hasManifest bool
 	entryKeys   []string
+	// manifest is set if the table has an aggregate.
+	manifest catalog.Manifest
 }
 
 // addRecord adds the size of value, and that of next if that is its manifest. next is the following value, or zero.
@@ -56,6 +58,14 @@ func (b *recordBatch) addRecord(ctx context.Context, value, next tree.Entry) (re
 		b.readSize += next.GetSize()
 		if keysByIndex, err = table.ListManifestKeys(next); err != nil {
 			return record, err
+		}
+	}
+	if record.hasManifest && len(table.Aggregates) > 0 {
+		record.manifest, _ = catalog.DecodeManifest(next.Value) // ListManifestKeys has decoded it.
+	}
+	for _, aggregate := range table.Aggregates {
+		for _, key := range keysByIndex[aggregate.Stored.ID] {
+			b.entrySize += (&tree.Entry{Key: key}).GetSize()
 		}
 	}
 	for _, index := range table.Indexes {
@@ -110,6 +120,8 @@ func (r *RecordRange) prepareBatch(ctx context.Context, keys keyrange.Set) (func
 
 // deleteRecords deletes about the first maxValueCount values of batch.Keys, with their index entries.
 func (b *recordBatch) deleteRecords(batch *removal.Batch, maxValueCount int) error {
+	deltas := catalog.Subtotals{}
+	defer deltas.WriteDeltas(batch.Transaction)
 	for _, keys := range batch.Keys {
 		// The last two values may be the manifest of the last record, and the start of the next batch.
 		values, err := batch.Transaction.GetRange(batch.Context, read.Scan{Keys: b.Keys}.SelectPart(keys, max(maxValueCount, 0)+2))
@@ -135,6 +147,9 @@ func (b *recordBatch) deleteRecords(batch *removal.Batch, maxValueCount int) err
 			}
 			for _, key := range record.entryKeys {
 				batch.Transaction.AddAuxiliaryWrite(head.Write{Operation: head.OperationDelete, Key: key})
+			}
+			if _, err := catalog.ReplaceContributions(record.table.Aggregates, record.manifest, tree.Entry{Flags: tree.FlagTombstone}, 0, deltas); err != nil {
+				return err
 			}
 			indexing.GetRunState(batch.Run).RequireFence(record.table.Prefix, "", record.table.Catalog.Version)
 			batch.Transaction.RequireCommitAfter(record.table.Catalog.Timestamp)

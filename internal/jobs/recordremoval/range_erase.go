@@ -68,7 +68,7 @@ func (r *RecordRange) eraseVersions(ctx context.Context, cutoff uint64, purge he
 	for _, id := range slices.Sorted(maps.Keys(collector.unlistedIndexes)) {
 		index := collector.unlistedIndexes[id]
 		err := collector.visitValues(ctx, index.GetAllKeys(), func(entry tree.Entry) error {
-			if r.Keys.ContainsKey(index.GetRecordKey(entry)) {
+			if index.Aggregate != nil || r.Keys.ContainsKey(index.GetRecordKey(entry)) { // A subtotal names no record.
 				collector.addKeys(id, entry.Key)
 			}
 			return nil
@@ -203,7 +203,7 @@ func (c *entryCollector) listIndexes() (indexes []*catalog.BoundIndex, err error
 			return nil, err
 		}
 		if strings.HasPrefix(c.Keys.Start, table.Prefix) && !c.selectTableKeys(table.TableDeclaration).IsEmpty() {
-			indexes = append(indexes, table.Indexes...)
+			indexes = append(indexes, table.ListIndexesAndAggregates()...)
 		}
 	}
 	return indexes, nil

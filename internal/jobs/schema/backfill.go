@@ -110,7 +110,7 @@ func (b backfill) startPages(ctx context.Context, lastKey string, pages chan<- *
 	table.OmitsValues = true
 	isSpread, listedCount := false, 0
 	return table.VisitPages(ctx, b.engine, nil, read.Scan{Keys: table.GetAllKeys().GetRemainder(lastKey, false)}, func(records []tree.Entry) (_ bool, err error) {
-		if listedCount += len(records); !isSpread && listedCount >= policy.BackfillSpreadCount {
+		if listedCount += len(records); !isSpread && b.index.Aggregate == nil && listedCount >= policy.BackfillSpreadCount {
 			err = catalog.RunStep(ctx, b.engine, func(ctx context.Context) (err error) {
 				isSpread, err = b.spreadIndex(ctx, records)
 				return err

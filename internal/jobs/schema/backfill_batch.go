@@ -180,6 +180,9 @@ func (b backfill) writeEntries(ctx context.Context, t *txn.Transaction, keys []s
 	if err != nil {
 		return nil, err
 	}
+	if b.index.Aggregate != nil {
+		return nil, b.writeContributions(t, keys, records)
+	}
 	var entries []catalog.IndexEntry
 	var unindexed []catalog.StoredRecord
 	for _, record := range records {

@@ -2,6 +2,7 @@ package schema
 
 import (
 	"context"
+	"fmt"
 	"slices"
 
 	"github.com/nuvola-fleet/ledger/internal/base/background"
@@ -19,6 +20,11 @@ import (
 // one state apart. A writer that adds entries thus never runs beside one that
 // would leave them behind.
 func BuildIndex(ctx context.Context, e *engine.Engine, d *catalog.IndexDeclaration, options tabletype.BuildOptions) error {
+	if d.Aggregate != nil {
+		if err := catalog.RequireCurrentFormat(ctx, e); err != nil {
+			return fmt.Errorf("build %v: %w", d, err)
+		}
+	}
 	if err := waitForRollout(ctx, e, d, options); err != nil {
 		return err
 	}

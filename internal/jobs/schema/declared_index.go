@@ -57,7 +57,7 @@ func findDefinition(table *catalog.StoredTable, name string) (definition string)
 // Invariant: from the fence on, only writers with those fields store records, for as long as the catalog has the same
 // IndexConversion. The verification of one snapshot in that interval therefore holds at its end.
 func ConvertIndex(ctx context.Context, e *engine.Engine, d *catalog.IndexDeclaration, options tabletype.BuildOptions) error {
-	if err := e.GetResolver().Partitions.Directory.Format.RequireCurrentFormat(ctx); err != nil {
+	if err := catalog.RequireCurrentFormat(ctx, e); err != nil {
 		return fmt.Errorf("%v is ready, and is not converted yet: %w", d, err)
 	}
 	definition := d.GetDefinition()

@@ -69,7 +69,7 @@ func removeTable(ctx context.Context, e *engine.Engine, c *catalog.Catalog, name
 		return nil
 	}
 	var indexIDs []uint64
-	for _, index := range table.Indexes {
+	for _, index := range table.ListIndexesAndAggregates() {
 		if err := raiseFence(ctx, e, index.Prefix, "", c.Version); err != nil {
 			return err
 		}

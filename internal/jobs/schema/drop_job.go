@@ -55,7 +55,7 @@ func DropIndex(ctx context.Context, e *engine.Engine, jobID string, d *catalog.T
 		if index == nil || index.State == tabletype.IndexDropping {
 			return false, nil
 		}
-		index.State = tabletype.IndexDropping
+		index.State, index.HasReaders = tabletype.IndexDropping, index.State == tabletype.IndexReady && index.IsAggregate()
 		return true, nil
 	})
 }

@@ -22,9 +22,8 @@ type Verification struct {
 	IsSkipped func(*catalog.BoundIndex) bool
 	snapshot  *read.Snapshot
 	Report    tabletype.VerifyReport
-	// HasManifests is that of BoundTable. lastKey is the key of the last record visited.
+	// hasManifests is BoundTable.HasManifests.
 	hasManifests bool
-	lastKey      string
 }
 
 func (v *Verification) VerifyTable(ctx context.Context) error {
@@ -32,22 +31,7 @@ func (v *Verification) VerifyTable(ctx context.Context) error {
 	if err != nil || v.snapshot == nil {
 		return err
 	}
-	withManifests := v.Table.Layout
-	withManifests.IsTable, withManifests.HasIndexes = false, nil
-	err = withManifests.VisitPages(ctx, v.Engine, v.snapshot, read.Scan{Keys: v.Table.GetAllKeys()}, func(page []tree.Entry) (bool, error) {
-		return true, v.verifyRecords(ctx, indexes, v.verifyManifests(page))
-	})
-	for _, index := range indexes {
-		if v.Report.Indexes = append(v.Report.Indexes, index.Name); err == nil {
-			err = catalog.VisitIndex(ctx, v.Engine, read.Scan{Keys: index.GetAllKeys()}, read.Options{AsOf: v.snapshot},
-				func(entries []tree.Entry) ([]tree.Entry, error) {
-					return v.getEntries(ctx, index.ListRecordKeys(entries))
-				},
-				func(entries, records []tree.Entry) (bool, error) {
-					return true, v.verifyEntries(index, entries, records)
-				})
-		}
-	}
+	err = v.verifySnapshot(ctx, indexes)
 	if errors.Is(err, ledger.ErrHistoryUnavailable) {
 		// DropIndex removes the history of its entries, so the verification starts again without that index.
 		current, catalogErr := catalog.LoadCatalog(ctx, v.Engine)
@@ -64,6 +48,44 @@ func (v *Verification) VerifyTable(ctx context.Context) error {
 	return err
 }
 
+func (v *Verification) verifySnapshot(ctx context.Context, selected []*catalog.BoundIndex) error {
+	var indexes []*catalog.BoundIndex
+	var checks []*aggregateCheck
+	for _, index := range selected {
+		if v.Report.Indexes = append(v.Report.Indexes, index.Name); index.Aggregate == nil {
+			indexes = append(indexes, index)
+		} else {
+			checks = append(checks, &aggregateCheck{Verification: v, aggregate: index})
+			defer checks[len(checks)-1].differences.Close()
+		}
+	}
+	err := v.visitRecords(ctx, func(records []catalog.StoredRecord) error {
+		for _, check := range checks {
+			if err := check.addRecords(records); err != nil {
+				return err
+			}
+		}
+		return v.verifyRecords(ctx, indexes, records)
+	})
+	for _, index := range indexes {
+		if err == nil {
+			err = catalog.VisitIndex(ctx, v.Engine, read.Scan{Keys: index.GetAllKeys()}, read.Options{AsOf: v.snapshot},
+				func(entries []tree.Entry) ([]tree.Entry, error) {
+					return v.getEntries(ctx, index.ListRecordKeys(entries))
+				},
+				func(entries, records []tree.Entry) (bool, error) {
+					return true, v.verifyEntries(index, entries, records)
+				})
+		}
+	}
+	for _, check := range checks {
+		if err == nil {
+			err = check.compareSubtotals(ctx)
+		}
+	}
+	return err
+}
+
 // selectIndexes opens the snapshot, and returns the indexes that are ready both before and after that. A dropped table gets no snapshot.
 func (v *Verification) selectIndexes(ctx context.Context) (indexes []*catalog.BoundIndex, err error) {
 	before, err := catalog.LoadCatalogForRead(ctx, v.Engine, v.Table)
@@ -75,9 +97,9 @@ func (v *Verification) selectIndexes(ctx context.Context) (indexes []*catalog.Bo
 	if err != nil {
 		return nil, err
 	}
-	v.hasManifests, v.lastKey = table.HasManifests, ""
+	v.hasManifests, indexes = table.HasManifests, table.ListIndexesAndAggregates()
 	ranges := []keyrange.Range{v.Table.GetAllKeys()}
-	for _, index := range table.Indexes {
+	for _, index := range indexes {
 		ranges = append(ranges, index.GetAllKeys())
 	}
 	if v.snapshot, err = catalog.OpenSnapshot(ctx, v.Engine, ranges...); err != nil {
@@ -89,7 +111,7 @@ func (v *Verification) selectIndexes(ctx context.Context) (indexes []*catalog.Bo
 		return nil, err
 	}
 	v.hasManifests = v.hasManifests || after.Version != before.Version // A build may have begun before the snapshot.
-	return slices.DeleteFunc(table.Indexes, func(index *catalog.BoundIndex) bool {
+	return slices.DeleteFunc(indexes, func(index *catalog.BoundIndex) bool {
 		stored := after.Tables[v.Table.Name].FindIndex(index.Name)
 		return index.Stored.State != tabletype.IndexReady || !stored.HasStateOf(index.Stored) || v.IsSkipped != nil && v.IsSkipped(index)
 	}), nil
@@ -105,25 +127,42 @@ func (v *Verification) addFault(kind tabletype.FaultKind, entry catalog.IndexEnt
 	}
 }
 
-// verifyManifests checks that each manifest in page follows its record, and returns the records.
-func (v *Verification) verifyManifests(page []tree.Entry) (records []tree.Entry) {
-	for _, entry := range page {
-		if !v.Table.IsManifestKey(entry.Key) {
-			records, v.lastKey = append(records, entry), entry.Key
-		} else if key := strings.TrimSuffix(entry.Key, catalog.ManifestSuffix); key != v.lastKey || !v.hasManifests {
-			v.addFault(tabletype.OrphanedManifest, catalog.IndexEntry{Index: &catalog.BoundIndex{IndexDeclaration: &catalog.IndexDeclaration{}}, RecordKey: v.Table.GetTupleKey(key)})
+// visitRecords passes all records to visit, page by page, and checks that each manifest follows its record.
+func (v *Verification) visitRecords(ctx context.Context, visit func([]catalog.StoredRecord) error) error {
+	withManifests := v.Table.Layout
+	withManifests.IsTable, withManifests.HasIndexes = false, nil
+	var records []catalog.StoredRecord
+	err := withManifests.VisitPages(ctx, v.Engine, v.snapshot, read.Scan{Keys: v.Table.GetAllKeys()}, func(page []tree.Entry) (bool, error) {
+		for _, entry := range page {
+			switch key, last := strings.TrimSuffix(entry.Key, catalog.ManifestSuffix), len(records)-1; {
+			case !v.Table.IsManifestKey(entry.Key):
+				records = append(records, catalog.StoredRecord{Entry: entry})
+			case last < 0 || key != records[last].Key || !v.hasManifests:
+				v.addFault(tabletype.OrphanedManifest, catalog.IndexEntry{Index: &catalog.BoundIndex{IndexDeclaration: &catalog.IndexDeclaration{}}, RecordKey: v.Table.GetTupleKey(key)})
+			default:
+				if err := records[last].SetManifest(entry); err != nil {
+					return false, err
+				}
+			}
 		}
+		completeCount := max(len(records)-1, 0) // The next page may start with the manifest of the last record.
+		err := visit(records[:completeCount])
+		records = slices.Clone(records[completeCount:])
+		return true, err
+	})
+	if err != nil {
+		return err
 	}
-	return records
+	return visit(records)
 }
 
 // verifyRecords checks that records have their entries.
-func (v *Verification) verifyRecords(ctx context.Context, indexes []*catalog.BoundIndex, records []tree.Entry) error {
+func (v *Verification) verifyRecords(ctx context.Context, indexes []*catalog.BoundIndex, records []catalog.StoredRecord) error {
 	v.Report.RecordCount += uint64(len(records))
 	var expected []catalog.IndexEntry
 	var timestamps []uint64
 	for _, record := range records {
-		entries, err := v.Table.ComputeEntries(indexes, record)
+		entries, err := v.Table.ComputeEntries(indexes, record.Entry)
 		if err != nil {
 			return err
 		}

@@ -4,33 +4,12 @@ import (
 	"context"
 	"errors"
 
-	"github.com/nuvola-fleet/ledger"
 	"github.com/nuvola-fleet/ledger/internal/catalog"
 	"github.com/nuvola-fleet/ledger/internal/engine"
 )
 
-// WaitForVersioning makes d versioned. That continues after ctx has ended, so that calls with short deadlines finish it too.
-func WaitForVersioning(ctx context.Context, e *engine.Engine, d *catalog.IndexDeclaration) error {
-	lock, result := catalog.GetCatalogCache(e).VersioningLock, make(chan error, 1)
-	if err := lock.Acquire(ctx, 1); err != nil {
-		return err
-	}
-	e.GetResolver().Tasks.StartGoroutine(func(ctx context.Context) {
-		defer lock.Release(1)
-		result <- enableVersioning(context.WithValue(ctx, catalog.AdmittedContextKey{}, true), e, d)
-	})
-	select {
-	case err := <-result:
-		if err != nil && e.GetResolver().Tasks.IsDraining() {
-			return ledger.ErrClosed // Close has cancelled the goroutine.
-		}
-		return err
-	case <-ctx.Done():
-		return ctx.Err()
-	}
-}
-
-func enableVersioning(ctx context.Context, e *engine.Engine, d *catalog.IndexDeclaration) error {
+// EnableVersioning makes d, which is ready, versioned.
+func EnableVersioning(ctx context.Context, e *engine.Engine, d *catalog.IndexDeclaration) error {
 	for {
 		index, err := catalog.BindReadableIndex(ctx, e, d, nil)
 		if err != nil || index.IsVersioned() {

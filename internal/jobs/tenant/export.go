@@ -264,15 +264,19 @@ func (s *ParentSnapshot) addIndexValues(ctx context.Context, entry tree.Entry, e
 	if err != nil {
 		return record, err
 	}
-	for _, index := range table.Indexes {
+	for _, index := range table.ListIndexesAndAggregates() {
 		if index.Stored.State != tabletype.IndexReady || index.Stored.ReadyTimestamp > s.ScanOptions.AsOf.Timestamp {
 			continue
 		}
 		var values []string
-		if position := m.FindSection(index); position >= 0 {
+		switch position := m.FindSection(index); {
+		case index.Aggregate != nil: // An import needs only its definition.
+		case position >= 0:
 			values = m[position].Values
-		} else if values, err = s.findUnlistedValues(ctx, index, entry.Key); err != nil {
-			return record, err
+		default:
+			if values, err = s.findUnlistedValues(ctx, index, entry.Key); err != nil {
+				return record, err
+			}
 		}
 		record.indexes, record.indexValues = append(record.indexes, indexIdentity{index.Name, index.Stored.Definition}), append(record.indexValues, values)
 	}

@@ -26,6 +26,21 @@ var tableMutations = []Mutation{
 	{"versioned-index-skips-entries", "table", "TestIndexCursorHasExactlyTheEarlierUpdates", []Edit{
 		{"internal/indexing/maintain.go", ` && entry.Index.Stored.Versioning == catalog.VersioningOff`, ``},
 	}},
+	{"backfill-counts-record-twice", "table", "TestAggregatesAreBuiltBesideWritersAndResumed", []Edit{
+		{"internal/jobs/schema/aggregate.go", `record.Manifest.FindSection(b.index) >= 0`, `len(keys) == 0`},
+	}},
+	{"removal-leaves-totals", "table", "TestTotalsFollowRemovalsImportsAndRestores", []Edit{
+		{"internal/jobs/recordremoval/delete.go", `defer deltas.WriteDeltas(batch.Transaction)`, ``},
+	}},
+	{"empty-subtotal-keeps-its-key", "table", "TestErasureLeavesNoValueInTotals", []Edit{
+		{"internal/format/head/write.go", `case sum.Sign() == 0:`, `case sum == nil:`},
+	}},
+	{"drop-stops-totals-before-fence", "table", "TestTotalIsExactUntilItsDropFencesReaders", []Edit{
+		{"internal/catalog/aggregate.go", ` || x.Stored.HasReaders`, ``},
+	}},
+	{"aggregate-precedes-finalization", "table", "TestAggregateNeedsFinalizedUpgrade", []Edit{
+		{"internal/catalog/cache.go", `c.AddTable(d); formatErr != nil`, `c.AddTable(d); false`},
+	}},
 	{"moved-unique-value-is-skipped", "table", "TestLookupDoesNotTrustCachedEntry", []Edit{
 		{"internal/indexing/maintain.go", `oldOwner == entry.RecordKey`, `oldOwner != ""`},
 	}},

@@ -116,6 +116,6 @@ func (o *observation) readRecords(ctx context.Context, db *ledger.DB) error {
 		for _, record := range sessions {
 			o.sessionTokens[record.Key] = record.Value
 		}
-		return errors.Join(membersErr, sessionsErr)
+		return errors.Join(membersErr, sessionsErr, compareTotals(tx))
 	})
 }

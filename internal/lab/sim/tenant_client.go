@@ -379,7 +379,7 @@ func (c *tenantClient) checkState() {
 					}
 				}
 			}
-			return nil
+			return compareTotals(tx)
 		})
 	})
 	switch {

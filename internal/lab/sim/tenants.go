@@ -117,7 +117,7 @@ func drawTenantBoundary(r workload.Random) string {
 		return key
 	}
 	if r.DrawBool(0.6) {
-		return head.IndexEntryPrefix + encodeTuple(r.DrawInt(1, 3), tuple.TextPrefix(fmt.Sprint("<v", r.DrawInt(1, 9))))
+		return head.IndexEntryPrefix + encodeTuple(r.DrawInt(1, 7), tuple.TextPrefix(fmt.Sprint("<v", r.DrawInt(1, 9))))
 	}
 	parent := keyrange.TableNamespace + "g" + encodeTuple("t", 1, strings.Repeat("a", r.DrawInt(1, tenantCount)))
 	return parent + "r" + encodeTuple("m", r.IntN(tenantMemberCount)) + workload.DrawElement(r, "", "#")

@@ -49,11 +49,11 @@ func (e *execution) getSchema(name string) *schema {
 		switch {
 		case index.IsOnline() && e.request.HasOldSchema:
 		case index == checker.IndexOnlineUnique:
-			e.schema.indexes[index] = table.NewUniqueIndex(records, string(index), getAttribute, table.WithoutZeroValue(), table.WithStagedRollout())
+			e.schema.indexes[index] = table.NewUniqueIndex(records, string(index), getAttribute, table.WithoutZeroValue(), table.WithStagedRollout(), table.WithPagination())
 		case index.IsUnique():
 			e.schema.indexes[index] = table.NewUniqueIndex(records, string(index), getAttribute, table.WithoutZeroValue())
 		default:
-			e.schema.indexes[index] = table.NewIndex(records, string(index), getAttribute, table.WithoutZeroValue())
+			e.schema.indexes[index] = table.NewIndex(records, string(index), getAttribute, table.WithoutZeroValue(), table.WithPagination())
 		}
 	}
 	return e.schema
