@@ -40,6 +40,8 @@ type FeedOptions struct {
 	MaxChangeCount int
 	// SplitsTransactions lets any transaction span the batches of an ordered feed, so that none exceeds MaxChangeCount.
 	SplitsTransactions bool
+	// Name is the attribute "feed" of the metric ledger.feed.lag. It has no other effect.
+	Name string
 }
 
 // FeedBatch is one step of a change feed. The first has no changes, and later ones may have none.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 
+	"github.com/nuvola-fleet/ledger/internal/base/telemetry"
 	"github.com/nuvola-fleet/ledger/internal/engine"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/format/tree"
@@ -26,7 +27,12 @@ type Reader interface {
 // the last call counts.
 func (db *DB) RunReadTransaction(ctx context.Context, run func(tx *ReadTx) error, options ...ReadOption) error {
 	return db.getEngine().RunOperation(ctx, "read_transaction", func(ctx context.Context) error {
-		return db.getEngine().RunReadTransaction(ctx, read.BuildOptions(options), func(tx *engine.ReadTx) error { return run(&ReadTx{engine.NewHandle(tx)}) })
+		var closureErr error
+		err := db.getEngine().RunReadTransaction(ctx, read.BuildOptions(options), func(tx *engine.ReadTx) error {
+			closureErr = run(&ReadTx{engine.NewHandle(tx)})
+			return closureErr
+		})
+		return telemetry.MarkClosureError(err, closureErr != nil)
 	})
 }
 

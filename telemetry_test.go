@@ -225,7 +225,7 @@ func TestTelemetryContainsNoKeysValuesOrCredentials(t *testing.T) {
 	for name, report := range map[string]struct{ text, expectedText string }{
 		"logs":    {sink.logs.String(), "SignatureDoesNotMatch"},
 		"spans":   {fmt.Sprintf("%+v", sink.spans.GetSpans()), "condition_failed"},
-		"metrics": {fmt.Sprint(counts), "outcome=other"},
+		"metrics": {fmt.Sprint(counts), "outcome=application"},
 	} {
 		if strings.Contains(report.text, secret) || !strings.Contains(report.text, report.expectedText) {
 			t.Errorf("%s: expected %q and not %q in:\n%.2000s", name, report.expectedText, secret, report.text)

@@ -8,6 +8,7 @@ import (
 	"math"
 
 	"github.com/nuvola-fleet/ledger/internal/base/config"
+	"github.com/nuvola-fleet/ledger/internal/base/telemetry"
 	"github.com/nuvola-fleet/ledger/internal/engine"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/format/tree"
@@ -51,8 +52,12 @@ func (db *DB) RunTransaction(ctx context.Context, run func(tx *Tx) error, option
 	}
 	var commit txn.Commit
 	err = db.getEngine().RunOperation(ctx, "transaction", func(ctx context.Context) (err error) {
-		commit, err = db.getEngine().RunIdempotentTransaction(ctx, key, func(tx *engine.Tx) error { return run(&Tx{engine.NewHandle(tx)}) })
-		return err
+		var closureErr error
+		commit, err = db.getEngine().RunIdempotentTransaction(ctx, key, func(tx *engine.Tx) error {
+			closureErr = run(&Tx{engine.NewHandle(tx)})
+			return closureErr
+		})
+		return telemetry.MarkClosureError(err, closureErr != nil)
 	})
 	if err != nil {
 		return Commit{}, exportError(err)

@@ -41,13 +41,18 @@ func BackUpDatabase(ctx context.Context, db *ledger.DB, destination objectstore.
 	job, e := &backupJob{options: options}, engine.UnwrapHandle(db)
 	useLogger := func(settings *config.Config) { settings.Logger = e.GetReader().Settings.Logger }
 	err := e.RunUnboundedOperation(ctx, "backup", func(ctx context.Context) error {
+		startedAt := e.GetReader().Settings.GetWallTime()
 		return readSource(ctx, e, false, func(source exportSource) error {
 			return storeio.UseClient(ctx, destination, []ledger.Option{useLogger}, func(client *storeio.Client) error {
 				job.exportSource, job.client = source, client
 				if err := job.loadPlan(ctx); err != nil {
 					return err
 				}
-				return job.runPasses(ctx)
+				err := job.runPasses(ctx)
+				if err == nil && !source.isPrivateCopy {
+					recordBackupTime(ctx, e, startedAt)
+				}
+				return err
 			})
 		})
 	})

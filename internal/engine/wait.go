@@ -5,6 +5,7 @@ import (
 	"errors"
 
 	"github.com/nuvola-fleet/ledger/internal/base/failure"
+	"github.com/nuvola-fleet/ledger/internal/base/telemetry"
 	"github.com/nuvola-fleet/ledger/internal/delivery/peer"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
@@ -22,6 +23,8 @@ type condition struct {
 	sequence uint64
 	wait     read.Wait
 	isDone   bool
+	// hasFailed means that the last call of run has returned an error.
+	hasFailed bool
 	// deferred is set if it has ended the last run.
 	deferred *peer.DeferredReadError
 }
@@ -36,7 +39,7 @@ func (e *Engine) WaitUntil(ctx context.Context, run func(*ReadTx) (bool, error))
 func (c *condition) waitUntilDone(ctx context.Context) (err error) {
 	for steps := c.engine.newWaits; ; {
 		if err := steps.RunWaitStep(ctx, c.runStep); err != nil || c.isDone {
-			return err
+			return telemetry.MarkClosureError(err, c.hasFailed)
 		}
 		if c.deferred != nil {
 			if c.wait.Freshness.Deferred, err = c.deferred.WaitForResult(ctx); errors.Is(err, overload.ErrShed) {
@@ -72,6 +75,7 @@ func (c *condition) evaluateCondition(ctx context.Context) error {
 	err := c.engine.RunReadTransaction(ctx, read.Options{Freshness: c.wait.Freshness}, func(tx *ReadTx) (err error) {
 		last = tx.session
 		c.isDone, err = c.run(tx)
+		c.hasFailed = err != nil
 		return err
 	})
 	switch c.deferred, _ = errors.AsType[*peer.DeferredReadError](err); {

@@ -187,6 +187,7 @@ func (f *follower) deliverChanges(ctx context.Context, isOrdered bool) error {
 // deliverBatch passes changes, which lead to f.delivered, to the consumer.
 func (f *follower) deliverBatch(ctx context.Context, changes []tree.Entry) error {
 	sortChanges(changes)
+	f.recordBatchLag(changes)
 	changes, err := f.dropErasedChanges(ctx, changes)
 	if err != nil {
 		return err

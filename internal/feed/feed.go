@@ -27,6 +27,7 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/base/atomicmax"
 	"github.com/nuvola-fleet/ledger/internal/base/background"
 	"github.com/nuvola-fleet/ledger/internal/base/failure"
+	"github.com/nuvola-fleet/ledger/internal/base/telemetry"
 	"github.com/nuvola-fleet/ledger/internal/format/codec"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
@@ -59,6 +60,7 @@ type Options[Timestamp ~uint64] struct {
 	AcceptsRemovals    bool
 	MaxChangeCount     int
 	SplitsTransactions bool
+	Name               string
 }
 
 // Batch is a ledger.FeedBatch with internal keys.
@@ -128,6 +130,7 @@ type follower struct {
 	protectedAt     time.Time
 	// protectsBacklog means that the protection is the feed's own, and not that which current feeds share.
 	protectsBacklog bool
+	lag             lagGauge
 }
 
 var errStopped = errors.New("the consumer has stopped the feed")
@@ -137,7 +140,7 @@ func FollowChanges[Timestamp ~uint64](ctx context.Context, reader read.Reader, s
 	until := cmp.Or(uint64(options.Until), head.MaxTimestamp)
 	f := &follower{reader: reader, selection: selection, yield: yield, planner: ceilingPlanner{span: head.MaxTimestamp}, options: Options[uint64]{
 		options.Cursor, uint64(options.After), options.StartsNow, until, options.IsOrdered, options.CheckpointInterval, options.AcceptsRemovals,
-		cmp.Or(options.MaxChangeCount, defaultMaxChangeCount), options.SplitsTransactions || !options.IsOrdered,
+		cmp.Or(options.MaxChangeCount, defaultMaxChangeCount), options.SplitsTransactions || !options.IsOrdered, options.Name,
 	}}
 	f.chunks, f.workerSlots, f.scanSlots = make(chan chunk), semaphore.NewWeighted(maxWorkerCount), semaphore.NewWeighted(maxScanCount)
 	f.largeCommits = map[commitID]bool{}
@@ -154,6 +157,8 @@ func FollowChanges[Timestamp ~uint64](ctx context.Context, reader read.Reader, s
 	f.findLastLoadedTimestamp = sync.OnceValues(func() (uint64, error) {
 		return bulk.FindLastTimestamp(ctx, reader.Store, reader.Partitions.Directory.Names)
 	})
+	f.recordBatchLag(nil)
+	defer reader.Telemetry.ObserveGauge(telemetry.FeedLag, options.Name, f.getLagSeconds)()
 	err := f.startFeed(ctx)
 	for err == nil && f.delivered.getMinTimestamp() < until {
 		err = f.runRound(ctx)
@@ -254,6 +259,7 @@ func (f *follower) runRound(ctx context.Context) error {
 	if err := f.deliverChanges(ctx, f.options.IsOrdered); err != nil {
 		return err
 	}
+	f.recordRoundLag()
 	if checkpoint := f.scanned.getMinTimestamp(); checkpoint >= f.ceiling.Load() {
 		f.ceiling.Store(min(f.planner.planCeiling(checkpoint, f.getBufferSize()), f.options.Until))
 		return nil

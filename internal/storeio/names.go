@@ -98,6 +98,9 @@ func (n Names) GetScheduleName(id [8]byte) string {
 	return n.prefix + "retention/" + hex.EncodeToString(id[:])
 }
 
+// GetLastBackupName returns the name of the object with the time of the last backup.
+func (n Names) GetLastBackupName() string { return n.prefix + "last-backup" }
+
 // GetRegistryName returns the name of the object with the retention policies and the protected timestamps.
 func (n Names) GetRegistryName() string { return n.prefix + "retention/registry" }
 

@@ -171,10 +171,13 @@ const scope = "github.com/nuvola-fleet/ledger"
 type Recorder struct {
 	counters [counterCount]eventCounter
 	duration metric.Float64Histogram
+	meter    metric.Meter
 	tracer   trace.Tracer
 	failures failureLog
 	// successOptions has the []metric.RecordOption of a successful operation, by its name.
 	successOptions sync.Map
+	// gauges has the *gaugeSources of each Gauge.
+	gauges sync.Map
 }
 
 // eventCounter has a synchronous instrument, whose sum stays monotonic when one of
@@ -189,6 +192,7 @@ type eventCounter struct {
 func NewRecorder(settings *config.Config) (*Recorder, error) {
 	meter := settings.MeterProvider.Meter(scope)
 	recorder := &Recorder{
+		meter:    meter,
 		tracer:   settings.TracerProvider.Tracer(scope),
 		failures: failureLog{logger: settings.Logger, tasks: map[string]taskFailures{}},
 	}
@@ -242,7 +246,7 @@ func (r *Recorder) TraceOperation(ctx context.Context, name string, run func(con
 	} else {
 		r.recordOutcome(ctx, span, name, startedAt, err)
 	}
-	return err
+	return unmarkError(err)
 }
 
 // recordOutcome keeps its attributes out of the stack frame of TraceOperation, which every idle wait holds.
@@ -262,36 +266,4 @@ func (r *Recorder) recordOutcome(ctx context.Context, span trace.Span, name stri
 	if r.duration.Record(ctx, time.Since(startedAt).Seconds(), options...); err == nil {
 		r.successOptions.Store(name, options)
 	}
-}
-
-// outcomeCancelled is not a failure: cancellation is the normal end of a wait or a feed.
-const outcomeCancelled = "cancelled"
-
-var errorClasses = []struct {
-	err  error
-	name string
-}{
-	{failure.ErrUnknownOutcome, "unknown_outcome"},
-	{failure.ErrNotFound, "not_found"},
-	{failure.ErrKeyExists, "key_exists"},
-	{failure.ErrConditionFailed, "condition_failed"},
-	{failure.ErrIdempotencyKeyReused, "idempotency_key_reused"},
-	{failure.ErrEarlierCallFailed, "earlier_call_failed"},
-	{failure.ErrHistoryUnavailable, "history_unavailable"},
-	{context.Canceled, outcomeCancelled},
-	{failure.ErrRetryable, "retryable"},
-	{failure.ErrCorrupt, "corrupt"},
-}
-
-// ClassifyError returns the class of err. Error texts can contain keys or application data.
-func ClassifyError(err error) string {
-	if err == nil {
-		return "ok"
-	}
-	for _, class := range errorClasses {
-		if errors.Is(err, class.err) {
-			return class.name
-		}
-	}
-	return "other"
 }

@@ -1,12 +1,15 @@
 package removal
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/nuvola-fleet/ledger/internal/base/background"
+	"github.com/nuvola-fleet/ledger/internal/base/telemetry"
 	"github.com/nuvola-fleet/ledger/internal/engine"
 	"github.com/nuvola-fleet/ledger/internal/format/codec"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
@@ -21,6 +24,8 @@ type schedule struct {
 	store *storeio.Client
 	name  string
 	eTag  objectstore.ETag
+	// passStartMicros is the wall time at which the last complete pass of any instance began, or 0 before the first one.
+	passStartMicros atomic.Int64
 }
 
 // readDueTime returns the zero time if the object is missing or unreadable.
@@ -31,7 +36,12 @@ func (s *schedule) readDueTime(ctx context.Context) (time.Time, error) {
 	}
 	s.eTag = object.ETag
 	if d, openErr := codec.OpenEnvelope(codec.KindSchedule, object.Body); openErr == nil {
-		return time.UnixMicro(d.GetInt()), nil
+		dueTime := time.UnixMicro(d.GetInt())
+		d.GetUint() // The nonce.
+		if d.GetRemainingSize() > 0 {
+			s.passStartMicros.Store(d.GetInt())
+		}
+		return dueTime, nil
 	}
 	return time.Time{}, nil
 }
@@ -41,6 +51,7 @@ func (s *schedule) postponePass(ctx context.Context, delay time.Duration) (bool,
 	var e codec.Encoder
 	e.PutInt(s.store.Settings.GetWallTime().Add(delay).UnixMicro())
 	e.PutUint(s.store.Settings.GetRandom())
+	e.PutInt(s.passStartMicros.Load())
 	object, isOwn, err := s.store.SwapObject(ctx, storeio.Swap{Name: s.name, Body: codec.SealEnvelope(codec.KindSchedule, e.Bytes), ExpectedETag: s.eTag})
 	if isOwn {
 		s.eTag = object.ETag
@@ -51,6 +62,10 @@ func (s *schedule) postponePass(ctx context.Context, delay time.Duration) (bool,
 // schedulePasses runs the passes of policy that no other instance does, until ctx ends.
 func (r Remover) schedulePasses(ctx context.Context, retention *Policy, isStored bool) {
 	s := &schedule{store: r.partitions.Store, name: r.partitions.Directory.Names.GetScheduleName(head.GetID(retention.getIdentity()))}
+	declaredAt := s.store.Settings.GetWallTime().UnixMicro()
+	defer r.partitions.Telemetry.ObserveGauge(telemetry.RetentionPassAge, retention.Name, func() float64 {
+		return s.store.Settings.GetWallTime().Sub(time.UnixMicro(cmp.Or(s.passStartMicros.Load(), declaredAt))).Seconds()
+	})()
 	for !r.partitions.Tasks.IsDraining() {
 		if !isStored {
 			err := r.runStep(ctx, func(ctx context.Context) error { return r.storePolicy(ctx, retention) })
@@ -107,7 +122,10 @@ func (r Remover) runDuePass(ctx context.Context, retention *Policy, s *schedule)
 	})
 	err = r.ApplyPolicy(ctx, retention)
 	close(done)
-	if renewal.Wait(); err == nil || errors.Is(err, errSkippedRecord) {
+	if renewal.Wait(); err == nil {
+		s.passStartMicros.Store(s.store.Settings.GetWallTime().Add(-time.Since(startedAt)).UnixMicro())
+	}
+	if err == nil || errors.Is(err, errSkippedRecord) {
 		_, postponeErr := s.postponePass(ctx, retention.getPassInterval()-time.Since(startedAt))
 		err = errors.Join(err, postponeErr)
 	}

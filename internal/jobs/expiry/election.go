@@ -9,6 +9,7 @@ import (
 
 	"github.com/nuvola-fleet/ledger/internal/base/background"
 	"github.com/nuvola-fleet/ledger/internal/base/failure"
+	"github.com/nuvola-fleet/ledger/internal/base/telemetry"
 	"github.com/nuvola-fleet/ledger/internal/catalog"
 	"github.com/nuvola-fleet/ledger/internal/engine"
 	"github.com/nuvola-fleet/ledger/internal/format/codec"
@@ -81,10 +82,15 @@ func DeclareExpiry(e *engine.Engine, index *catalog.IndexDeclaration) error {
 }
 
 func (c *candidate) runUntilClosed(ctx context.Context) {
+	defer c.store.Telemetry.ObserveGauge(telemetry.ExpiryLag, c.index.Table.Name, c.getLagSeconds)()
 	for tasks := c.store.Tasks; !tasks.IsDraining(); {
 		isLeader, err := c.probeLeader(ctx)
 		if isLeader {
 			err = c.runAsLeader(ctx)
+		}
+		// After a failed pass, the lag grows until a probe finds that another instance works.
+		if err == nil {
+			c.oldestDueTime.Store(nil)
 		}
 		c.reportFailure(ctx, err)
 		_ = background.SleepUnless(ctx, c.store.Settings.AddJitter(c.probeInterval), tasks.GetDraining()) // ctx ends only during Close.

@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/nuvola-fleet/ledger/internal/base/failure"
@@ -34,6 +35,8 @@ type sweeper struct {
 	deleter recordbatch.Deleter
 	// dueValues has the encoded times that are due in the current round.
 	dueValues keyrange.Range
+	// oldestDueTime is that of the first entry that the last round has listed, or nil if there was none.
+	oldestDueTime atomic.Pointer[time.Time]
 
 	mutex sync.Mutex // Guards the fields below during a round.
 	// skippedKeys has the records that could not be deleted since skipsClearedAt. skipErr is the error of one from the current pass.
@@ -99,13 +102,24 @@ func (s *sweeper) listDueRecords(ctx context.Context, start string, limit int) (
 				return err
 			}
 			entries, err := tx.GetSession().GetRange(ctx, read.Scan{Keys: keyrange.Range{Start: index.Prefix + start, End: index.Prefix + s.dueValues.End}, Limit: limit})
-			if keys = index.ListRecordKeys(entries); len(entries) > 0 {
-				next = keyrange.ForKey(entries[len(entries)-1].Key).End[len(index.Prefix):]
+			if keys = index.ListRecordKeys(entries); err != nil || len(entries) == 0 {
+				s.oldestDueTime.Store(nil)
+				return err
 			}
+			next = keyrange.ForKey(entries[len(entries)-1].Key).End[len(index.Prefix):]
+			dueTime, err := timeCodec.DecodeKey(index.ParseEntry(entries[0]).Value)
+			s.oldestDueTime.Store(&dueTime)
 			return err
 		})
 	})
 	return keys, next, err
+}
+
+func (s *sweeper) getLagSeconds() float64 {
+	if dueTime := s.oldestDueTime.Load(); dueTime != nil {
+		return s.engine.GetResolver().Settings.GetWallTime().Sub(*dueTime).Seconds()
+	}
+	return 0
 }
 
 // isRecordDue computes the time from the version that the transaction has read, so a renewal since the listing keeps the record.
