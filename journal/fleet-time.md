@@ -38,3 +38,9 @@ The arbiter between the wall clock and the store's clock stays, because store-on
 - **A snapshot was refused as in the future** (seed 122632 at 94799d98). The oracle's timestamp counted as reached only if it was over 2 s ahead at that moment, and the clock then stepped back. It now always counts.
 - **A timestamp was acknowledged 2.8 s ahead**, once, with equal clocks and a prototype of read leases. The commit wait took every lead above 2 s for a wrong wall clock, and skipped it.
   It now skips a lead of up to 10 s only if a stored wall time is ahead too. The source of that lead is not confirmed. One candidate is a predicted timestamp, which is ahead by the duration of its call's last prewrites.
+
+## Two clocks restarted each other's sweeps
+
+Seed 18 of `TestRemovals` never became idle. Two instances differed by more than the delay of an erasure's first sweep. The later one set the next due time, and the earlier one took that for a postponement
+and recorded the erasure as new. Neither instance ever saw all sweeps as done, so both kept polling and sweeping.
+A correction now keeps the time of the erasure, unless that is in the future too (`TestEraserStopsPollingBesideClockThatIsAhead`).

@@ -21,8 +21,8 @@ func (s *simulation) storeMaxClockOffset(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	s.hasMaxClockOffset = true
-	return errors.Join(admin.SetMaxClockOffset(ctx, db, 2*s.faults.maxClockOffset), db.Close(ctx))
+	s.storedClockOffset = 2 * s.faults.maxClockOffset
+	return errors.Join(admin.SetMaxClockOffset(ctx, db, s.storedClockOffset), db.Close(ctx))
 }
 
 // drawClockOffset returns the next error of the wall clock of p. The caller holds simulation.mutex.

@@ -119,7 +119,7 @@ func (p *process) injectMergerKill(h *head.Head) {
 }
 
 // checkAbandonedMerge kills a merger after its Freeze, with no other fault or client. A writer
-// whose every call has shortTimeout must then get past the frozen head.
+// whose every call has shortTimeout, besides the commit wait, must then get past the frozen head.
 func (s *simulation) checkAbandonedMerge(r workload.Random) {
 	setConditions := func(mergerKillRate float64, latencyLimit time.Duration) {
 		s.mutex.Lock()
@@ -131,7 +131,7 @@ func (s *simulation) checkAbandonedMerge(r workload.Random) {
 	s.driver.RunRequest(r.IntN(s.instanceCount), checker.Request{Kind: checker.KindMerge, SplitKey: keyrange.UserNamespace + key, Timeout: remergeTimeout})
 	setConditions(0, lowLatency)
 	s.driver.RunRequiredRequest(r.IntN(s.instanceCount), checker.Request{
-		Kind: checker.KindTransaction, Steps: []checker.Step{{Action: checker.ActionPut, Key: key}}, Timeout: shortTimeout,
+		Kind: checker.KindTransaction, Steps: []checker.Step{{Action: checker.ActionPut, Key: key}}, Timeout: shortTimeout + s.storedClockOffset,
 	})
 	setConditions(0, maxLatency)
 }

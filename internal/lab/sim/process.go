@@ -201,7 +201,7 @@ func (s *simulation) ExecuteRequest(instanceIndex int, request *checker.Request)
 	response.ClockID, response.StartDelay = 1+p.number, startDelay
 	if s.faults.maxClockOffset == 0 {
 		response.ClockID, response.WallTime = 1, uint64(time.Now().UnixMicro())
-	} else if s.hasMaxClockOffset || s.hasOneWrongClock {
+	} else if s.storedClockOffset != 0 || s.hasOneWrongClock {
 		response.ClockID = 1
 	}
 	s.traceEvent("%v ends request %d: %s %s", p, request.ID, response.Status, response.Error)

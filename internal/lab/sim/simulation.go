@@ -83,7 +83,8 @@ type simulation struct {
 	// hasStoreClockFaults makes the store report its time, and keeps the instances' clocks right.
 	hasStoreClockFaults bool
 	// Each of these promises timestamp order across instances: a stored bound of the offsets, or members of which only the first has clock steps.
-	hasMaxClockOffset, hasOneWrongClock bool
+	storedClockOffset time.Duration
+	hasOneWrongClock  bool
 	// outboxRejectionRate is per PUT of an outbox or an inbox. See planRouteFaultLocked.
 	outboxRejectionRate float64
 	// options follow the settings that the seed selects.
@@ -158,7 +159,7 @@ func (s *simulation) runPhases(runClients func(), readFinalState func(reader *pr
 
 	// Otherwise the instances open and join during the faults and the load.
 	isJoinedFirst := s.fleet != workload.FleetStoreOnly && peerRandom.DrawBool(0.8)
-	s.hasOneWrongClock = s.fleet == workload.FleetPeers && isJoinedFirst && !s.hasMaxClockOffset && workload.NewRandom(s.seed, streamClocks).DrawBool(0.5)
+	s.hasOneWrongClock = s.fleet == workload.FleetPeers && isJoinedFirst && s.storedClockOffset == 0 && workload.NewRandom(s.seed, streamClocks).DrawBool(0.5)
 	s.mutex.Lock()
 	s.processes = make([]*process, instanceCount+1)
 	for instanceIndex := range instanceCount {

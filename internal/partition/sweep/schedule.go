@@ -124,7 +124,8 @@ func (s *Scheduler) RunDueSweeps(ctx context.Context) (isSettled bool, err error
 			claimed = nil
 			for index, sweep := range sweeps {
 				if sweep.erasureTime.Sub(now) > s.resolution+s.delay || sweep.dueTime.Sub(now) > s.resolution+s.delay+s.getInterval(now.Sub(sweep.erasureTime)) {
-					sweeps[index] = scheduledSweep{sweep.headID, now, now.Add(s.delay)} // A clock that was ahead must not postpone the sweep.
+					// A clock that was ahead must not postpone the sweep. The erasure keeps its age, or two clocks would restart its sweeps for ever.
+					sweeps[index] = scheduledSweep{sweep.headID, slices.MinFunc([]time.Time{sweep.erasureTime, now}, time.Time.Compare), now.Add(s.delay)}
 				} else if len(claimed) < maxClaimedHeadCount && !sweep.dueTime.After(now) {
 					claimed, sweeps[index].dueTime = append(claimed, sweep), now.Add(s.delay)
 				}
