@@ -18,6 +18,9 @@ barrier's keys. The owner takes those keys from the placed barrier, so no messag
 
 **Rejected fixes.** Whole intents in the reply would exhaust memory again. Keys in the release message would make an owner of version 0.4 refuse it.
 
-**Limit.** A view has one range of complete intents. If over 256 KiB of a large intent lie between two keys of one read in one head, that read still uses rounds.
+**Second fix.** A view had one range of complete intents, so over 256 KiB of a large intent between two keys of one read still disabled the barrier. In that case the reply now has only the writes in the barrier's ranges,
+and lists those ranges after the view. Version 0.4 cannot read the list, so this starts with format 3.
+
+**Limit.** A read uses rounds if its own keys have over 256 KiB of large intents.
 
 **Test.** `TestReleaseOfBarrierReturnsViewBesideLargeIntent`. The medians above were not measured again.

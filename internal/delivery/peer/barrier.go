@@ -51,26 +51,33 @@ func (o *Owner) servePlacement(ctx context.Context, d *codec.Decoder, e *codec.E
 	if err != nil {
 		return err
 	}
-	extent := newBarrierExtent(start, b.Keys)
+	var extent head.Extent
 	if !b.DelaysCommits && len(b.Keys) > 0 {
 		extent.Keys = b.Keys.GetSpan()
 	}
-	if isViewTooLarge(view.Contents, extent) {
+	return o.encodeBarrierView(ctx, e, view, &extent, b.Keys)
+}
+
+// encodeBarrierView appends the view for extent, in which a large intent has only the span of keys. If that is still
+// too large, the intent has only keys, which then follow the view. A reader uses the view only for what delivery.View.HasIntentsIn accepts.
+func (o *Owner) encodeBarrierView(ctx context.Context, e *codec.Encoder, view *delivery.View, extent *head.Extent, keys keyrange.Set) error {
+	extent.LargeIntentKeys = &keyrange.Set{keyrange.ForKey(view.Keys.Start)}
+	if len(keys) > 0 {
+		extent.LargeIntentKeys = &keyrange.Set{keys.GetSpan()}
+	}
+	if !isViewTooLarge(view.Contents, extent) {
+		return o.encoder.encodeView(ctx, e, view, extent)
+	}
+	// Version 0.4 compatibility: it cannot read the list of keys.
+	if extent.LargeIntentKeys = &keys; len(keys) < 2 || !view.HasCurrentFormat() || isViewTooLarge(view.Contents, extent) {
 		return nil
 	}
-	return o.encoder.encodeView(ctx, e, view, extent)
+	err := o.encoder.encodeView(ctx, e, view, extent)
+	codec.PutList(e, keys[1:], (*codec.Encoder).PutRange)
+	return err
 }
 
-// newBarrierExtent selects all statuses and intents of the head at start, but of a large intent only the part in the span of keys.
-// A reader uses the view only for the keys that delivery.View.HasIntentsIn accepts.
-func newBarrierExtent(start string, keys keyrange.Set) *head.Extent {
-	if len(keys) == 0 {
-		return &head.Extent{LargeIntentKeys: keyrange.ForKey(start)}
-	}
-	return &head.Extent{LargeIntentKeys: keys.GetSpan()}
-}
-
-// ReleaseBarriers is Writers.ReleaseBarriers at the owner. The view is that of newBarrierExtent.
+// ReleaseBarriers is Writers.ReleaseBarriers at the owner. The view is that of encodeBarrierView, with all statuses.
 func (c *Client) ReleaseBarriers(ctx context.Context, start string, id uint64) (*delivery.View, error) {
 	var e codec.Encoder
 	e.PutString(start)
@@ -89,12 +96,12 @@ func (o *Owner) serveRelease(ctx context.Context, d *codec.Decoder, e *codec.Enc
 		return err
 	}
 	o.Mesh.RecordRead(HashHead(start), HashHead(start))
-	freshness, extent := o.host.RequireFresh(), newBarrierExtent(start, o.writers.GetBarrierKeys(start, id))
+	freshness, keys := o.host.RequireFresh(), o.writers.GetBarrierKeys(start, id)
 	view, err := o.writers.ReleaseBarriers(ctx, start, id, func() (*delivery.View, error) { return o.host.LoadStoredView(markRead(ctx), start, freshness) })
-	if err != nil || isViewTooLarge(view.Contents, extent) {
+	if err != nil {
 		return err
 	}
-	return o.encoder.encodeView(ctx, e, view, extent)
+	return o.encodeBarrierView(ctx, e, view, &head.Extent{}, keys)
 }
 
 func (c *Client) callForView(ctx context.Context, start string, method mesh.Method, payload []byte) (*delivery.View, error) {

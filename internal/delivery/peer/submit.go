@@ -94,7 +94,7 @@ func (o *Owner) serveRequest(ctx context.Context, d *codec.Decoder, e *codec.Enc
 		f.extent.Attempt = result.Blocker.Attempt
 		// The caller only selects the attempts to wait for. The head checks its request again.
 		if isViewTooLarge(result.View.Contents, f.extent) {
-			f.extent.LargeIntentKeys = keyrange.ForKey(f.extent.Keys.Start)
+			f.extent.LargeIntentKeys = &keyrange.Set{keyrange.ForKey(f.extent.Keys.Start)}
 		}
 	}
 	head.PutOutcome(e, result.Outcome)

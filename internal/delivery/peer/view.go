@@ -181,7 +181,9 @@ func (c *Client) decodeSourcedView(d *codec.Decoder, start string, sentAt time.T
 		view.Partial = head.GetPartialView(d, start)
 		view.Contents = &view.Partial.Contents
 		view.HasTurns, statuses = d.GetBool(), codec.GetList(d, head.GetStatus)
-		c.decodeRoots(d, view.Partial, source)
+		if c.decodeRoots(d, view.Partial, source); d.GetRemainingSize() > 0 {
+			view.Partial.OtherIntentKeys = codec.GetList(d, getKeys)
+		}
 	} else {
 		view.Head = head.GetHead(d, start)
 		view.Contents, view.ETag = &view.Head.Contents, objectstore.ETag(d.GetString())

@@ -14,8 +14,8 @@ func (in *Intent) isLarge() bool { return in.GetSize() > maxWholeIntentSize }
 
 // getSelectedKeys returns the keys whose writes and locks a partial view for e has.
 func (e *Extent) getSelectedKeys() keyrange.Set {
-	if e.LargeIntentKeys != (keyrange.Range{}) {
-		return keyrange.Set{e.LargeIntentKeys}
+	if e.LargeIntentKeys != nil {
+		return *e.LargeIntentKeys
 	}
 	r := e.Request
 	if r == nil || r.Kind != KindCommit && r.Kind != KindPrewrite || r.Span != e.Keys || e.Count > 0 {

@@ -29,7 +29,7 @@ type Extent struct {
 	// whose Span is Keys selects only its own keys of a large intent.
 	Request *Request
 	// LargeIntentKeys, if set, replaces Keys as the part of a large intent that the view has. It is not sent.
-	LargeIntentKeys keyrange.Range
+	LargeIntentKeys *keyrange.Set
 }
 
 // GetSpan returns the smallest range with e.Keys and e.BatchKeys.
@@ -80,6 +80,8 @@ type PartialView struct {
 	Contents
 	// IntentKeys is a range without omitted writes. A large intent may lack its writes and locks outside the Extent.
 	IntentKeys keyrange.Range
+	// OtherIntentKeys has further such ranges. Only the reply to a barrier sets it, and PutPartialView omits it.
+	OtherIntentKeys keyrange.Set
 	// Attempt is that of the Extent.
 	Attempt Attempt
 	// HasAllStatuses is set for an Extent of all keys.
@@ -87,7 +89,9 @@ type PartialView struct {
 }
 
 // HasIntentsIn reports whether v has every intent of its revision that writes in keys.
-func (v *PartialView) HasIntentsIn(keys keyrange.Range) bool { return v.IntentKeys.ContainsRange(keys) }
+func (v *PartialView) HasIntentsIn(keys keyrange.Range) bool {
+	return v.IntentKeys.ContainsRange(keys) || slices.ContainsFunc(v.OtherIntentKeys, func(other keyrange.Range) bool { return other.ContainsRange(keys) })
+}
 
 // HasStatusOf reports whether v has the status of attempt if its revision does.
 func (v *PartialView) HasStatusOf(attempt Attempt) bool {
@@ -116,7 +120,7 @@ func PutPartialView(e *codec.Encoder, v *PartialView) {
 
 // GetPartialView reads what PutPartialView wrote for the head that starts at start.
 func GetPartialView(d *codec.Decoder, start string) *PartialView {
-	return &PartialView{GetHead(d, start).Contents, d.GetRange(), GetAttempt(d), d.GetBool()}
+	return &PartialView{GetHead(d, start).Contents, d.GetRange(), nil, GetAttempt(d), d.GetBool()}
 }
 
 // OmittedState replaces a Link's InitialState in a partial view. Each reader of a splitting head would otherwise get a whole head.
@@ -125,7 +129,7 @@ const OmittedState = "\x00"
 // MakePartialView returns the partial view for an extent that s can answer. The caller sets its roots.
 func (s *Slice) MakePartialView(extent *Extent) *PartialView {
 	h := &s.Contents
-	part := PartialView{*h, s.IntentKeys, extent.Attempt, extent.Keys == keyrange.Range{}}
+	part := PartialView{*h, s.IntentKeys, nil, extent.Attempt, extent.Keys == keyrange.Range{}}
 	part.Live, part.History, part.LiveRoot, part.HistoryRoot = nil, nil, nil, nil
 	part.Intents, part.Statuses, part.Load.Separators, part.Load.LegacySamples = nil, nil, nil, nil
 	part.FlushedStatusBound = max(h.FlushedStatusBound, h.LowWatermark) // The buffered commit records move into the root.

@@ -118,4 +118,7 @@ var readMutations = []Mutation{
 	{"range-without-limit-is-truncated", "table", "TestRangeWithoutLimitIsCompleteOrTooLarge", []Edit{
 		{"internal/read/limit.go", `getRange(MaxPageSize + 1)`, `getRange(100)`},
 	}},
+	{"barrier-view-has-only-first-range", scenarios, "TestBarrierViewHasWritesOfLargeIntentInEachOfItsRanges", []Edit{
+		{"internal/format/head/large_intent.go", `return *e.LargeIntentKeys`, `return (*e.LargeIntentKeys)[:1]`},
+	}},
 }

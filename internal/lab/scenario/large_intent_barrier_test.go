@@ -11,10 +11,13 @@ import (
 
 // The intent writes none of barrierKeys. Without the views of a barrier, a read continues with rounds and stored barriers.
 func TestReleaseOfBarrierReturnsViewBesideLargeIntent(t *testing.T) {
+	surroundingKeys := keyrange.NewKeySet(makeInternalKey("a"), makeInternalKey("a/300x"), makeInternalKey("a/read"))
 	for name, placed := range map[string]delivery.Barrier{
-		"keys":             {Keys: barrierKeys},
-		"commits":          {DelaysCommits: true},
-		"keys and commits": {Keys: barrierKeys, DelaysCommits: true},
+		"keys":                        {Keys: barrierKeys},
+		"commits":                     {DelaysCommits: true},
+		"keys and commits":            {Keys: barrierKeys, DelaysCommits: true},
+		"keys around it":              {Keys: surroundingKeys},
+		"keys around it, and commits": {Keys: surroundingKeys, DelaysCommits: true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			runWithLargeIntent(t, func(l *largeIntent) {
@@ -35,4 +38,18 @@ func TestReleaseOfBarrierReturnsViewBesideLargeIntent(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestBarrierViewHasWritesOfLargeIntentInEachOfItsRanges(t *testing.T) {
+	runWithLargeIntent(t, func(l *largeIntent) {
+		l.caller.requireValues("a/250=old")
+		keys := keyrange.NewKeySet(makeInternalKey("a/010"), makeInternalKey("a/250"), makeInternalKey("a/490"))
+		view, err := l.caller.getResolver().Partitions.Peers.PlaceBarrier(l.t.Context(), l.loadHead("a").Keys.Start, delivery.Barrier{ID: 1, Keys: keys, Timeout: time.Second})
+		requireNoError(l.t, err)
+		for _, key := range keys {
+			requireEqual(l.t, "HasIntentsIn for a key of the barrier", view.HasIntentsIn(key), true)
+			requireEqual(l.t, "HasWriteIn for that key", view.Intents[0].HasWriteIn(key), true)
+		}
+		requireEqual(l.t, "HasIntentsIn for the span", view.HasIntentsIn(keys.GetSpan()), false)
+	})
 }
