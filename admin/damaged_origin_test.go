@@ -23,7 +23,7 @@ func TestTenantOperationsFinishBesideDamagedOrigin(t *testing.T) {
 		_, db := importIntoNewStore(t, exportDatabase(t, original, options))
 		corruptChecksum(t, db, "origin")
 
-		if _, err := companies.RestoreParent(ctx, db, "acme", timestamp, table.RestoreOptions{}); err != nil {
+		if _, err := companies.RestoreParent(ctx, db, "acme", timestamp, table.RestoreOptions{JobID: jobtest.NewID()}); err != nil {
 			t.Errorf("RestoreParent: %v", err)
 		}
 		if report, err := owners.VerifyIndexes(ctx, db); err != nil || report.FaultCount > 0 {

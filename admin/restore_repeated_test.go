@@ -12,6 +12,7 @@ import (
 
 	"github.com/nuvola-fleet/ledger"
 	"github.com/nuvola-fleet/ledger/admin"
+	"github.com/nuvola-fleet/ledger/internal/lab/jobtest"
 	"github.com/nuvola-fleet/ledger/objectstore/memstore"
 	"github.com/nuvola-fleet/ledger/table"
 )
@@ -68,7 +69,7 @@ func TestTenantRestoresAndRewindsAfterSuccessiveRestores(t *testing.T) {
 					timestamps, name := slices.Sorted(maps.Keys(states)), employeeNames[random.IntN(len(employeeNames))]
 					if len(timestamps) > 0 && random.IntN(2) == 0 {
 						timestamp := timestamps[random.IntN(len(timestamps))]
-						mustSucceed(t, getError(companies.RestoreParent(ctx, db, "acme", timestamp, table.RestoreOptions{})))
+						mustSucceed(t, getError(companies.RestoreParent(ctx, db, "acme", timestamp, table.RestoreOptions{JobID: jobtest.NewID()})))
 						if actual := loadEmployees(t, db); !maps.Equal(actual, states[timestamp]) {
 							t.Fatalf("the tenant has %v, expected %v", actual, states[timestamp])
 						}

@@ -64,6 +64,7 @@ func TestTenantRestoreInRestoredDatabaseOmitsNoIndexEntry(t *testing.T) {
 				chain.addExport(t, db)
 				requireExactRestore := func(db *ledger.DB, options table.RestoreOptions) {
 					t.Helper()
+					options.JobID = jobtest.NewID()
 					mustSucceed(t, getError(companies.RestoreParent(t.Context(), db, "acme", timestamp, options)))
 					if report, err := owners.VerifyIndexes(t.Context(), db); err != nil || report.FaultCount > 0 {
 						t.Errorf("report=%+v err=%v, expected no fault", report, err)
@@ -81,14 +82,14 @@ func TestTenantRestoreInRestoredDatabaseOmitsNoIndexEntry(t *testing.T) {
 				}
 				for origin, files := range map[string][]string{"increment": thirdReleaseFiles, "restore": {strings.Join(lines, "")}, "current": chain.files} {
 					_, restored = importIntoNewStore(t, files...)
-					if _, err := companies.RestoreParent(t.Context(), restored, "acme", timestamp, table.RestoreOptions{}); !errors.Is(err, ledger.ErrHistoryUnavailable) {
+					if _, err := companies.RestoreParent(t.Context(), restored, "acme", timestamp, table.RestoreOptions{JobID: jobtest.NewID()}); !errors.Is(err, ledger.ErrHistoryUnavailable) {
 						t.Errorf("origin=%s err=%v, expected ErrHistoryUnavailable", origin, err)
 					}
 					requireExactRestore(restored, table.RestoreOptions{Tables: []table.Declaration{owners}})
 
 					_, restored = importIntoNewStore(t, files...)
 					corruptChecksum(t, restored, "origin")
-					if _, err := companies.RestoreParent(t.Context(), restored, "acme", timestamp, table.RestoreOptions{}); !errors.Is(err, ledger.ErrHistoryUnavailable) {
+					if _, err := companies.RestoreParent(t.Context(), restored, "acme", timestamp, table.RestoreOptions{JobID: jobtest.NewID()}); !errors.Is(err, ledger.ErrHistoryUnavailable) {
 						t.Errorf("damaged origin=%s err=%v, expected ErrHistoryUnavailable", origin, err)
 					}
 				}
@@ -105,7 +106,7 @@ func TestTenantRestoreInRestoredDatabaseOmitsNoIndexEntry(t *testing.T) {
 					setClock := func(c *config.Config) { c.GetWallTime = func() time.Time { return time.Now().Add(clockOffset) } }
 					mustSucceed(t, importFiles(t.Context(), destination, admin.ImportOptions{DatabaseOptions: []ledger.Option{setClock}}, exportWithoutID))
 					restored = openDatabase(t, store)
-					if _, err := companies.RestoreParent(t.Context(), restored, "acme", timestamp, table.RestoreOptions{}); !errors.Is(err, ledger.ErrHistoryUnavailable) {
+					if _, err := companies.RestoreParent(t.Context(), restored, "acme", timestamp, table.RestoreOptions{JobID: jobtest.NewID()}); !errors.Is(err, ledger.ErrHistoryUnavailable) {
 						t.Errorf("storesOrigin=%t err=%v, expected ErrHistoryUnavailable", storesOrigin, err)
 					}
 					requireExactRestore(restored, table.RestoreOptions{Tables: []table.Declaration{owners}})

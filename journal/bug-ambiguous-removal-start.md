@@ -1,6 +1,6 @@
 # A removal cannot always tell that its first read followed its repetition
 
-**Outcome.** Fixed for removals and drops, which are [jobs](jobs.md). Open for tenant imports and restores. The rest of this file describes version 0.4.
+**Outcome.** Fixed: removals, drops, tenant imports and restores are [jobs](jobs.md). The rest of this file describes version 0.4.
 
 **Partly open.** Found by model-run reviews of the [fixes for stalled removals](bug-command-stalls-in-open.md).
 

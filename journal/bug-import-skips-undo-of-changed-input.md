@@ -1,6 +1,8 @@
 # A tenant import kept the writes of a changed input
 
-**Found by** an independent model-run test of the recent fixes of removals. It was a regression of 8f3adc89. Two cases are still open.
+**Outcome.** Fixed: an import reads a copy of its input, and a [cancellation](jobs.md#imports-and-restores) reverts it from its batch log. `TestImportWritesItsInputAsItWasAtTheCall` and `TestImportIsCanceledAfterDropOfItsLastTable` check that. The rest of this file describes version 0.4.
+
+**Found by** an independent model-run test of the recent fixes of removals. It was a regression of 8f3adc89.
 
 **How it showed.** A longer export overwrote the file of a running `import-parent --overwrite`. The import failed, kept 15,900 records, and blamed another call, which did not exist.
 

@@ -1,6 +1,6 @@
 # A slow removal is refused as concurrent
 
-**Outcome.** Fixed for removals and drops, which are [jobs](jobs.md). Open for tenant imports and restores. The rest of this file describes version 0.4.
+**Outcome.** Fixed: removals, drops, tenant imports and restores are [jobs](jobs.md). The rest of this file describes version 0.4.
 
 **Fixed** for a store whose clock is behind, and **open** for one that reports no time.
 

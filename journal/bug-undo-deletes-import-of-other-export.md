@@ -1,6 +1,8 @@
 # The undo of a tenant import deleted a part of another export's import
 
-**Found by** an independent model-run test of imports and removals. **Open.**
+**Outcome.** Fixed: an import is a [job](jobs.md#imports-and-restores), which needs a finalized upgrade, and the start of another one stops it. `TestPausedJobKeepsImportOfOtherExport` checks that. The rest of this file describes version 0.4.
+
+**Found by** an independent model-run test of imports and removals.
 
 **How it showed.** A newer export was renamed over the input of a paused import, and fa7faaa imported it. The first import resumed, had a conflict, and undid the records that both exports share: 7,910 of 8,000 remained.
 

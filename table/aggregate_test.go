@@ -299,7 +299,7 @@ func TestTotalsFollowRemovalsImportsAndRestores(t *testing.T) {
 		operator := d.openDatabase()
 		requireSuccess(t, Orgs.DeleteParent(ctx, operator, org, jobtest.WithNewID()))
 		s.requireTotals(t, db, org, 0)
-		requireResult(Orgs.RestoreParent(ctx, operator, org, before, table.RestoreOptions{}))(t)
+		requireResult(Orgs.RestoreParent(ctx, operator, org, before, table.RestoreOptions{JobID: jobtest.NewID()}))(t)
 		s.requireTotals(t, db, org, 10)
 		requireSuccess(t, newSchema().agents.EraseRecord(ctx, operator, agentKey{org, 0}, jobtest.WithNewID()))
 		requireSuccess(t, newSchema().agents.EraseHistory(ctx, operator, agentKey{org, 3}, jobtest.WithNewID()))
@@ -308,7 +308,7 @@ func TestTotalsFollowRemovalsImportsAndRestores(t *testing.T) {
 		requireSuccess(t, Orgs.EraseParent(ctx, operator, org, jobtest.WithNewID()))
 		s.requireTotals(t, db, org, 0)
 		for _, target := range []*ledger.DB{operator, ledgertest.OpenDatabase(t)} {
-			requireResult(Orgs.ImportParent(ctx, target, org, bytes.NewReader(export.Bytes()), table.ImportOptions{}))(t)
+			requireResult(Orgs.ImportParent(ctx, target, org, bytes.NewReader(export.Bytes()), table.ImportOptions{JobID: jobtest.NewID()}))(t)
 			s.requireTotals(t, target, org, 10)
 		}
 

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/nuvola-fleet/ledger"
+	"github.com/nuvola-fleet/ledger/internal/lab/jobtest"
 	"github.com/nuvola-fleet/ledger/ledgertest"
 	"github.com/nuvola-fleet/ledger/table"
 	"github.com/nuvola-fleet/ledger/tuple"
@@ -192,7 +193,7 @@ func TestImportMaintainsDeclaredIndexWithoutGoTypes(t *testing.T) {
 	for org, expected := range map[string]error{"acme": nil, "globex": ledger.ErrKeyExists} {
 		var export bytes.Buffer
 		requireResult(Orgs.ExportParent(ctx, source, org, &export, table.ExportOptions{}))(t)
-		requireError(t, getError(Orgs.ImportParent(ctx, db, org, bytes.NewReader(export.Bytes()), table.ImportOptions{})), expected)
+		requireError(t, getError(Orgs.ImportParent(ctx, db, org, bytes.NewReader(export.Bytes()), table.ImportOptions{JobID: jobtest.NewID()})), expected)
 	}
 	requireResult(s.byName.LoadRecord(ctx, db, "ada"))(t)
 	s.requireConsistentIndexes(t, db, 1)

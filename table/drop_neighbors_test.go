@@ -4,16 +4,14 @@ import (
 	"bytes"
 	"context"
 	"errors"
-	"io"
 	"strings"
-	"sync"
 	"testing"
 	"time"
 
 	"github.com/nuvola-fleet/ledger"
+	"github.com/nuvola-fleet/ledger/admin"
 	"github.com/nuvola-fleet/ledger/internal/base/config"
 	"github.com/nuvola-fleet/ledger/internal/lab/jobtest"
-	"github.com/nuvola-fleet/ledger/internal/lab/knownbug"
 	"github.com/nuvola-fleet/ledger/table"
 )
 
@@ -77,10 +75,10 @@ func TestParentOperationsSucceedAtEveryStepOfDrop(t *testing.T) {
 					target := requireResult(titles.LoadRecord(t.Context(), db, key))(t).Timestamp
 					requireResult(commitWrites(t, db, func(tx *ledger.Tx) { titles.PutRecord(tx, key, "second") }))(t)
 					if operation == "restore" {
-						requireResult(Orgs.RestoreParent(t.Context(), db, key.Org, target, table.RestoreOptions{}))(t)
+						requireResult(Orgs.RestoreParent(t.Context(), db, key.Org, target, table.RestoreOptions{JobID: jobtest.NewID()}))(t)
 					} else if export := new(bytes.Buffer); key.Org == "acme" {
 						requireResult(Orgs.ExportParent(t.Context(), db, key.Org, export, table.ExportOptions{AsOf: target}))(t)
-						requireResult(Orgs.ImportParent(t.Context(), db, key.Org, bytes.NewReader(export.Bytes()), table.ImportOptions{Overwrite: true}))(t)
+						requireResult(Orgs.ImportParent(t.Context(), db, key.Org, bytes.NewReader(export.Bytes()), table.ImportOptions{JobID: jobtest.NewID(), Overwrite: true}))(t)
 					} else {
 						continue
 					}
@@ -104,24 +102,12 @@ func TestImportBesideRunningDrop(t *testing.T) {
 			requireResult(Orgs.ExportParent(ctx, db, parent, &export, table.ExportOptions{}))(t)
 			requireResult(commitWrites(t, db, func(tx *ledger.Tx) { titles.PutRecord(tx, key, "second") }))(t)
 			requireSuccess(t, table.MarkTableDropping(ctx, db, "orgs/drafts"))
-			dropErr := errors.New("the import has not read its input")
-			input := hookedReader{bytes.NewReader(export.Bytes()), sync.OnceFunc(func() { dropErr = drafts.DropTable(ctx, db, jobtest.WithNewID()) })}
-			_, err := Orgs.ImportParent(ctx, db, parent, input, table.ImportOptions{Overwrite: true})
-			requireSuccess(t, dropErr)
+			_, err := Orgs.ImportParent(ctx, db, parent, &export, table.ImportOptions{JobID: "import", Overwrite: true})
+			requireSuccess(t, drafts.DropTable(ctx, db, jobtest.WithNewID()))
 			requireError(t, err, expected.err)
 			requireTitle(t, db, key, expected.title)
 		})
 	}
-}
-
-type hookedReader struct {
-	io.ReadSeeker
-	beforeRead func()
-}
-
-func (r hookedReader) Read(buffer []byte) (int, error) {
-	r.beforeRead()
-	return r.ReadSeeker.Read(buffer)
 }
 
 func TestRestoreBeforeDropOfRecreatedTableNeedsExclusion(t *testing.T) {
@@ -133,8 +119,8 @@ func TestRestoreBeforeDropOfRecreatedTableNeedsExclusion(t *testing.T) {
 			drafts.PutRecord(tx, "acme", "draft")
 			titles.PutRecord(tx, key, "second")
 		}))(t)
-		requireError(t, getError(Orgs.RestoreParent(ctx, db, "acme", target, table.RestoreOptions{})), ledger.ErrHistoryUnavailable)
-		requireResult(Orgs.RestoreParent(ctx, db, "acme", target, table.RestoreOptions{Exclude: []string{"orgs/drafts"}}))(t)
+		requireError(t, getError(Orgs.RestoreParent(ctx, db, "acme", target, table.RestoreOptions{JobID: jobtest.NewID()})), ledger.ErrHistoryUnavailable)
+		requireResult(Orgs.RestoreParent(ctx, db, "acme", target, table.RestoreOptions{JobID: jobtest.NewID(), Exclude: []string{"orgs/drafts"}}))(t)
 		requireTitle(t, db, key, "first")
 		requireResult(drafts.LoadRecord(ctx, db, "acme"))(t)
 	})
@@ -152,9 +138,9 @@ func TestDropEndsEarlierFeedOfEveryParent(t *testing.T) {
 }
 
 // The first batch of the import changes the draft, and all later ones belong to the dropped table.
-func TestFailedImportIsUndoneAfterDropOfItsLastTable(t *testing.T) {
+func TestImportIsCanceledAfterDropOfItsLastTable(t *testing.T) {
 	runDeployment(t, 1, func(t *testing.T, d deployment) {
-		bug, ctx, db := knownbug.ExpectFailure(t, "import-skips-undo-of-changed-input"), t.Context(), d.openDatabase()
+		ctx, db := t.Context(), d.openDatabase()
 		requireResult(commitWrites(t, db, func(tx *ledger.Tx) {
 			drafts.PutRecord(tx, "acme", "exported")
 			for number := range 600 {
@@ -170,24 +156,18 @@ func TestFailedImportIsUndoneAfterDropOfItsLastTable(t *testing.T) {
 			}
 		}))(t)
 		loadDraft := func() string { return requireResult(drafts.LoadRecord(ctx, db, "acme"))(t).Value }
-		dropTitles := sync.OnceFunc(func() { requireSuccess(t, titles.DropTable(ctx, db, jobtest.WithNewID())) })
-		importer := d.openDatabase(func(c *config.Config) { c.MaxHeadSize = 64 << 10 })
-		_, err := Orgs.ImportParent(ctx, importer, "acme", hookedReader{bytes.NewReader(export.Bytes()), func() {
-			if time.Sleep(5 * time.Second); loadDraft() == "exported" { // The started batches have finished.
-				dropTitles()
-			}
-		}}, table.ImportOptions{Overwrite: true})
-		if err == nil {
-			t.Fatal("err=nil, expected a failure after the drop")
-		}
+		importer := openWithHookAfterFlips(d, func() bool { return loadDraft() == "exported" }, func() error { return titles.DropTable(ctx, db, jobtest.WithNewID()) })
+		_, err := Orgs.ImportParent(ctx, importer, "acme", bytes.NewReader(export.Bytes()), table.ImportOptions{JobID: "import", Overwrite: true})
+		requireError(t, err, ledger.ErrJobSuperseded)
+		requireResult(admin.CancelJob(ctx, db, "import"))(t)
 		if draft := loadDraft(); draft != "current" {
-			bug.Errorf("draft=%q err=%v, expected the value before the import", draft, err)
+			t.Errorf("draft=%q, expected the value before the import", draft)
 		}
 	})
 }
 
 // The drop begins and ends after the first batch of the import.
-func TestDropSupersedesImportInItsGroup(t *testing.T) {
+func TestImportIsCanceledAfterDropInItsGroup(t *testing.T) {
 	runDeployment(t, 1, func(t *testing.T, d deployment) {
 		const recordCount = 600
 		ctx, db, lastKey := t.Context(), d.openDatabase(), agentKey{"acme", recordCount - 1}
@@ -203,22 +183,35 @@ func TestDropSupersedesImportInItsGroup(t *testing.T) {
 		putTitles("first")
 		requireResult(Orgs.ExportParent(ctx, db, "acme", &export, table.ExportOptions{}))(t)
 		putTitles("second")
-		hookLock, isDropped := make(chan struct{}, 1), false
-		importer := d.openDatabase(func(c *config.Config) {
-			c.MaxHeadSize, c.OperationTimeout = 64<<10, time.Hour
-			c.AfterFlip = func(context.Context) error {
-				hookLock <- struct{}{}
-				defer func() { <-hookLock }()
-				if record, err := titles.LoadRecord(ctx, db, agentKey{"acme", 0}); err != nil || isDropped || record.Value != "first" {
-					return err
-				}
-				isDropped = true
-				return errors.Join(drafts.DropTable(ctx, db, jobtest.WithNewID()), getError(commitWrites(t, db, func(tx *ledger.Tx) { titles.PutRecord(tx, lastKey, "second") })))
-			}
+		importer := openWithHookAfterFlips(d, func() bool {
+			return requireResult(titles.LoadRecord(ctx, db, agentKey{"acme", 0}))(t).Value == "first"
+		}, func() error {
+			return errors.Join(drafts.DropTable(ctx, db, jobtest.WithNewID()), getError(commitWrites(t, db, func(tx *ledger.Tx) { titles.PutRecord(tx, lastKey, "later") })))
 		})
-		_, err := Orgs.ImportParent(ctx, importer, "acme", bytes.NewReader(export.Bytes()), table.ImportOptions{Overwrite: true})
+		_, err := Orgs.ImportParent(ctx, importer, "acme", bytes.NewReader(export.Bytes()), table.ImportOptions{JobID: "import", Overwrite: true})
 		requireError(t, err, table.ErrParentChanged)
-		requireTitle(t, db, agentKey{"acme", 0}, "first")
-		requireTitle(t, db, lastKey, "second")
+		if listed := requireResult(collectRecords(admin.ListJobs(ctx, db, admin.ListJobsOptions{})))(t); len(listed) != 1 || listed[0].State != admin.JobInterrupted {
+			t.Fatalf("jobs=%+v, expected the interrupted import", listed)
+		}
+		requireResult(admin.CancelJob(ctx, db, "import"))(t)
+		requireTitle(t, db, agentKey{"acme", 0}, "second")
+		requireTitle(t, db, lastKey, "later")
+	})
+}
+
+// openWithHookAfterFlips returns an instance with small batches. It calls hook once, after the first of its commits at which isReached is true.
+func openWithHookAfterFlips(d deployment, isReached func() bool, hook func() error) *ledger.DB {
+	hookLock, isCalled := make(chan struct{}, 1), false
+	return d.openDatabase(func(c *config.Config) {
+		c.MaxHeadSize, c.OperationTimeout = 64<<10, time.Hour
+		c.AfterFlip = func(context.Context) error {
+			hookLock <- struct{}{}
+			defer func() { <-hookLock }()
+			if isCalled || !isReached() {
+				return nil
+			}
+			isCalled = true
+			return hook()
+		}
 	})
 }

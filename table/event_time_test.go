@@ -25,9 +25,9 @@ func TestImportedAndRestoredEventsListTheirAppend(t *testing.T) {
 		var export bytes.Buffer
 		requireResult(Orgs.ExportParent(ctx, source, "acme", &export, table.ExportOptions{}))(t)
 		time.Sleep(time.Hour)
-		requireResult(Orgs.ImportParent(ctx, destination, "acme", bytes.NewReader(export.Bytes()), table.ImportOptions{}))(t)
+		requireResult(Orgs.ImportParent(ctx, destination, "acme", bytes.NewReader(export.Bytes()), table.ImportOptions{JobID: jobtest.NewID()}))(t)
 		requireSuccess(t, Orgs.DeleteParent(ctx, source, "acme", jobtest.WithNewID()))
-		requireResult(Orgs.RestoreParent(ctx, source, "acme", appended.Timestamp, table.RestoreOptions{}))(t)
+		requireResult(Orgs.RestoreParent(ctx, source, "acme", appended.Timestamp, table.RestoreOptions{JobID: jobtest.NewID()}))(t)
 
 		for _, db := range []*ledger.DB{source, destination} {
 			listed, scanned := requireResult(events.LoadRange(ctx, db, table.Query{}))(t), requireResult(collectRecords(events.ScanRecords(ctx, db, table.Query{})))(t)

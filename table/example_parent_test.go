@@ -48,7 +48,7 @@ func ExampleGroup_ImportParent() {
 	var export bytes.Buffer
 	_, err := customers.ExportParent(ctx, source, "acme", &export, table.ExportOptions{})
 	if err == nil {
-		_, err = customers.ImportParent(ctx, target, "acme", bytes.NewReader(export.Bytes()), table.ImportOptions{})
+		_, err = customers.ImportParent(ctx, target, "acme", bytes.NewReader(export.Bytes()), table.ImportOptions{JobID: "move-acme"})
 	}
 	if err == nil {
 		err = customers.DeleteParent(ctx, source, "acme", ledger.WithJobID("ticket-4711"))
@@ -66,7 +66,7 @@ func ExampleGroup_RestoreParent() {
 	beforeJob := setBillingEmail(ctx, db, "ada@acme.test")
 	setBillingEmail(ctx, db, "")
 
-	report, err := customers.RestoreParent(ctx, db, "acme", beforeJob, table.RestoreOptions{})
+	report, err := customers.RestoreParent(ctx, db, "acme", beforeJob, table.RestoreOptions{JobID: "ticket-4711"})
 	record, lookupErr := billingByEmail.LoadRecord(ctx, db, "ada@acme.test")
 	fmt.Println(report.WrittenCount, record.Key, err, lookupErr)
 	// Output: 1 acme <nil> <nil>

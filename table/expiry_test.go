@@ -92,7 +92,7 @@ func TestRestoreBringsBackRecordWhoseTimeWasShortened(t *testing.T) {
 		requireSuccess(t, table.DeclareExpiry(db, tokensByExpiry))
 		before := putToken(t, db, 0, time.Now().Add(time.Hour))
 		requireTimelyExpiry(t, db, maxExpiryDelay)
-		requireResult(Orgs.RestoreParent(t.Context(), db, getOrg(0), before.Timestamp, table.RestoreOptions{}))(t)
+		requireResult(Orgs.RestoreParent(t.Context(), db, getOrg(0), before.Timestamp, table.RestoreOptions{JobID: "restore"}))(t)
 		if time.Sleep(time.Minute); !hasToken(t, db, 0) {
 			t.Error("the restored token is absent")
 		}

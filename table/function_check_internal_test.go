@@ -25,7 +25,7 @@ func TestInstanceRetainsNoDeclarationOfImport(t *testing.T) {
 		_, err = orgs.ExportParent(t.Context(), source, "acme", &export, ExportOptions{})
 	}
 	if err == nil {
-		_, err = orgs.ImportParent(t.Context(), destination, "acme", bytes.NewReader(export.Bytes()), ImportOptions{})
+		_, err = orgs.ImportParent(t.Context(), destination, "acme", bytes.NewReader(export.Bytes()), ImportOptions{JobID: "import"})
 	}
 	if err != nil {
 		t.Fatal(err)

@@ -111,9 +111,7 @@ func (g *Group[P]) newParentRange(db *ledger.DB, parent P) (*recordremoval.Recor
 	}
 	key := g.parents.EncodeKey(parent)
 	scope := &recordremoval.ParentScope{GroupName: g.name, Key: key, Prefix: keyrange.TableNamespace + g.prefix + key, Types: g.parents.GetElementTypes()}
-	r := recordremoval.NewRecordRange(engine.UnwrapHandle(db), keyrange.ForPrefix(scope.Prefix))
-	r.Parent = scope
-	return r, nil
+	return recordremoval.NewParentRange(engine.UnwrapHandle(db), scope), nil
 }
 
 // GetParentTypes names the element types of a parent, as tuple.Codec.GetElementTypes does.

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/nuvola-fleet/ledger"
+	"github.com/nuvola-fleet/ledger/internal/lab/jobtest"
 	"github.com/nuvola-fleet/ledger/ledgertest"
 	"github.com/nuvola-fleet/ledger/objectstore"
 	"github.com/nuvola-fleet/ledger/objectstore/faultstore"
@@ -184,7 +185,7 @@ func TestRestoreAndErasureOfTenantReviveNoLease(t *testing.T) {
 		first := requireResult(acquireLease(t, db, "first"))(t)
 		requireSuccess(t, releaseLease(t, db, first))
 		second := requireResult(acquireLease(t, db, "second"))(t)
-		requireResult(Orgs.RestoreParent(t.Context(), db, leasedKey.Org, first.Token, table.RestoreOptions{}))(t)
+		requireResult(Orgs.RestoreParent(t.Context(), db, leasedKey.Org, first.Token, table.RestoreOptions{JobID: jobtest.NewID()}))(t)
 		requireLeaseLost(t, db, first)
 		requireLeaseLost(t, db, second)
 

@@ -1,23 +1,21 @@
 package table
 
 import (
-	"cmp"
 	"context"
-	"errors"
 	"io"
 
 	"github.com/nuvola-fleet/ledger"
 	"github.com/nuvola-fleet/ledger/internal/catalog"
 	"github.com/nuvola-fleet/ledger/internal/format/tupletext"
-	"github.com/nuvola-fleet/ledger/internal/jobs"
 	"github.com/nuvola-fleet/ledger/internal/jobs/recordremoval"
 	"github.com/nuvola-fleet/ledger/internal/jobs/tenant"
-	"github.com/nuvola-fleet/ledger/internal/transfer"
 	"github.com/nuvola-fleet/ledger/tuple"
 )
 
-// ImportOptions configure Group.ImportParent. The zero value is valid.
+// ImportOptions configure Group.ImportParent.
 type ImportOptions struct {
+	// JobID is required. It identifies the operation, as ledger.WithJobID does.
+	JobID string
 	// Overwrite lets the import change and delete what the parent has, so that it equals the export.
 	// An export without records is then refused, unless the parent is empty too.
 	Overwrite bool
@@ -28,18 +26,12 @@ type ImportOptions struct {
 
 // ImportParent gives parent the records of an export of ExportParent, as new versions. Events keep their positions. It creates the
 // tables that the database lacks. A value that parent already has and the export lacks gives ledger.ErrKeyExists, unless
-// options.Overwrite is set. Its idempotency records always stay. Errors and transactions are as in RestoreParent.
-func (g *Group[P]) ImportParent(ctx context.Context, db *ledger.DB, parent P, input io.ReadSeeker, options ImportOptions) (report ChangeReport, err error) {
-	job := &tenant.ParentImport{Overwrites: options.Overwrite}
+// options.Overwrite is set. Its idempotency records always stay. It copies input to the temporary directory.
+// Errors, transactions and repetitions are as in RestoreParent. A repetition must have the same input.
+func (g *Group[P]) ImportParent(ctx context.Context, db *ledger.DB, parent P, input io.Reader, options ImportOptions) (report ChangeReport, err error) {
 	err = g.runParentOperation(ctx, db, "import_parent", parent, func(ctx context.Context, r *recordremoval.RecordRange) (err error) {
-		// This follows the start time of the operation, because input.Seek can stall.
-		if job.Input.Source, err = transfer.NewInput(input); err != nil {
-			return err
-		}
-		return r.RunWithClaim(ctx, jobs.KindImportParent, func(claim *recordremoval.ParentClaim) (err error) {
-			report, err = job.ImportRecords(ctx, claim, listDeclarations(options.Tables))
-			return err
-		})
+		report, err = tenant.ImportParent(ctx, r, input, tenant.ImportSettings{JobID: options.JobID, Overwrites: options.Overwrite, Tables: listDeclarations(options.Tables)})
+		return err
 	})
 	return report, err
 }
@@ -50,13 +42,11 @@ func ReadExportedParent(input io.ReadSeeker) (group *Group[tuple.Tuple], parent 
 	if err != nil {
 		return nil, nil, err
 	}
-	parser := &tenant.ParentParser{Begin: func(header *tenant.ParentHeader) error {
-		key, err := tupletext.ParseJSON(header.Parent, header.ParentTypes)
-		group, parent = newUntypedGroup(header.Group, header.ParentTypes), catalog.DescribeKey(key)
-		return cmp.Or(err, io.EOF)
-	}}
-	if err = parser.ReadInput(input); errors.Is(err, io.EOF) {
-		_, err = input.Seek(offset, io.SeekStart)
+	header, err := tenant.ReadHeader(input)
+	if err != nil {
+		return nil, nil, err
 	}
-	return group, parent, err
+	key, _ := tupletext.ParseJSON(header.Parent, header.ParentTypes) // ReadHeader has checked it.
+	_, err = input.Seek(offset, io.SeekStart)
+	return newUntypedGroup(header.Group, header.ParentTypes), catalog.DescribeKey(key), err
 }

@@ -41,7 +41,7 @@ func TestCheckOfParentChangesFindsDuplicateInBoundedMemory(t *testing.T) {
 		return err
 	}
 	err = group.runParentOperation(t.Context(), db, "restore_parent", 1, func(ctx context.Context, r *recordremoval.RecordRange) error {
-		writer := tenant.NewParentWriter(&tenant.ParentSnapshot{RecordRange: r, Finder: catalog.TableFinder{Catalog: &catalog.Catalog{Tables: map[string]*catalog.StoredTable{}}}}, nil, []*catalog.TableDeclaration{items.declaration})
+		writer := tenant.NewParentWriter(&tenant.ParentSnapshot{RecordRange: r, Finder: catalog.TableFinder{Catalog: &catalog.Catalog{Tables: map[string]*catalog.StoredTable{}}}}, []*catalog.TableDeclaration{items.declaration})
 		writer.Catalog.AddTable(items.declaration)
 		_, err := writer.CheckChanges(ctx, source)
 		return err

@@ -11,6 +11,7 @@ import (
 
 	"github.com/nuvola-fleet/ledger"
 	"github.com/nuvola-fleet/ledger/internal/base/config"
+	"github.com/nuvola-fleet/ledger/internal/lab/jobtest"
 	"github.com/nuvola-fleet/ledger/internal/lab/knownbug"
 	"github.com/nuvola-fleet/ledger/internal/txn"
 	"github.com/nuvola-fleet/ledger/ledgertest"
@@ -50,7 +51,7 @@ func TestIdempotencyRecordIsNotTakenForOrigin(t *testing.T) {
 				if _, err := group.ExportParent(t.Context(), source, testCase.parent, &export, table.ExportOptions{}); err != nil {
 					t.Fatal(err)
 				}
-				if _, err := group.ImportParent(t.Context(), destination, testCase.parent, bytes.NewReader(export.Bytes()), table.ImportOptions{}); err != nil {
+				if _, err := group.ImportParent(t.Context(), destination, testCase.parent, bytes.NewReader(export.Bytes()), table.ImportOptions{JobID: jobtest.NewID()}); err != nil {
 					t.Fatal(err)
 				}
 				if commit, err := runCall(destination, testCase.key); err != nil || !commit.IsReplay || commit.Timestamp != original.Timestamp {
@@ -76,7 +77,7 @@ func TestImportAcceptsOnlyOriginsUnderOriginSuffix(t *testing.T) {
 			requireResult(group.ExportParent(t.Context(), source, 1, &export, table.ExportOptions{}))(t)
 			encodeKey := func(key string) []byte { return base64.StdEncoding.AppendEncode(nil, []byte(key)) }
 			input := bytes.Replace(export.Bytes(), encodeKey(validKey), encodeKey(reservedKey), 1)
-			if _, err := group.ImportParent(t.Context(), destination, 1, bytes.NewReader(input), table.ImportOptions{}); !errors.Is(err, expectedErr) {
+			if _, err := group.ImportParent(t.Context(), destination, 1, bytes.NewReader(input), table.ImportOptions{JobID: jobtest.NewID()}); !errors.Is(err, expectedErr) {
 				t.Errorf("err=%v input=%s, expected %v", err, input, expectedErr)
 			}
 		})
@@ -100,7 +101,7 @@ func TestReplayKeepsOriginThatThirdReleaseExported(t *testing.T) {
 				base64.StdEncoding.EncodeToString([]byte(getKey(index)+txn.OriginSuffix)), base64.StdEncoding.EncodeToString([]byte(txn.EncodeOrigin(txn.Origin{Timestamp: 1}))))
 		}
 		fmt.Fprintf(&input, `{"ledger_parent_export_end":{"record_count":%d}}`+"\n", 2*callCount)
-		requireResult(group.ImportParent(t.Context(), db, 1, bytes.NewReader(input.Bytes()), table.ImportOptions{}))(t)
+		requireResult(group.ImportParent(t.Context(), db, 1, bytes.NewReader(input.Bytes()), table.ImportOptions{JobID: jobtest.NewID()}))(t)
 		for index := range callCount {
 			commit := requireResult(db.RunTransaction(t.Context(), func(tx *ledger.Tx) error {
 				tx.PutValue("key", nil)

@@ -10,6 +10,7 @@ import (
 	"github.com/nuvola-fleet/ledger"
 	"github.com/nuvola-fleet/ledger/admin"
 	"github.com/nuvola-fleet/ledger/internal/base/config"
+	"github.com/nuvola-fleet/ledger/internal/lab/jobtest"
 	"github.com/nuvola-fleet/ledger/ledgertest"
 	"github.com/nuvola-fleet/ledger/objectstore/memstore"
 	"github.com/nuvola-fleet/ledger/table"
@@ -64,7 +65,7 @@ func TestSchemaVersionSurvivesCopies(t *testing.T) {
 		var export bytes.Buffer
 		requireResult(Orgs.ExportParent(ctx, source, "key", &export, table.ExportOptions{}))(t)
 		db := ledgertest.OpenDatabase(t)
-		requireResult(Orgs.ImportParent(ctx, db, "key", bytes.NewReader(export.Bytes()), table.ImportOptions{}))(t)
+		requireResult(Orgs.ImportParent(ctx, db, "key", bytes.NewReader(export.Bytes()), table.ImportOptions{JobID: jobtest.NewID()}))(t)
 		requireSeatVersion(t, db, 7)
 	})
 	t.Run("bulk load", func(t *testing.T) {
@@ -78,7 +79,7 @@ func TestSchemaVersionSurvivesCopies(t *testing.T) {
 	})
 	t.Run("tenant restore", func(t *testing.T) {
 		requireSeatVersion(t, source, 7)
-		requireResult(Orgs.RestoreParent(ctx, source, "key", commit.Timestamp, table.RestoreOptions{}))(t)
+		requireResult(Orgs.RestoreParent(ctx, source, "key", commit.Timestamp, table.RestoreOptions{JobID: jobtest.NewID()}))(t)
 		requireSeatVersion(t, source, 7)
 	})
 }

@@ -21,10 +21,10 @@ func TestRecordAboveEntryLimitIsImportedAndRestored(t *testing.T) {
 		requireResult(Orgs.ExportParent(ctx, db, firstKey.Org, &export, table.ExportOptions{}))(t)
 		for _, writeParent := range []func() (table.ChangeReport, error){
 			func() (table.ChangeReport, error) {
-				return Orgs.RestoreParent(ctx, db, firstKey.Org, built.Timestamp, table.RestoreOptions{})
+				return Orgs.RestoreParent(ctx, db, firstKey.Org, built.Timestamp, table.RestoreOptions{JobID: jobtest.NewID()})
 			},
 			func() (table.ChangeReport, error) {
-				return Orgs.ImportParent(ctx, db, firstKey.Org, bytes.NewReader(export.Bytes()), table.ImportOptions{})
+				return Orgs.ImportParent(ctx, db, firstKey.Org, bytes.NewReader(export.Bytes()), table.ImportOptions{JobID: jobtest.NewID()})
 			},
 		} {
 			requireSuccess(t, Orgs.DeleteParent(ctx, db, firstKey.Org, jobtest.WithNewID()))

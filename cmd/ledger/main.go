@@ -13,11 +13,8 @@ import (
 	"os/signal"
 	"runtime/debug"
 	"syscall"
-	"time"
 
 	"github.com/spf13/cobra"
-
-	"github.com/nuvola-fleet/ledger/internal/engine/removal"
 )
 
 func main() {
@@ -86,13 +83,9 @@ func printError(command *cobra.Command, err error) error {
 
 // executeCommand runs root, prints its error and returns the exit status.
 func executeCommand(ctx context.Context, root *cobra.Command) int {
-	hasStarted, startedAt := false, time.Now()
+	hasStarted := false
 	root.InitDefaultCompletionCmd()
-	instrumentCommands(root, func(command *cobra.Command) {
-		if hasStarted = true; command.GroupID == dataGroupID { // Others, such as audit, make many independent calls.
-			command.SetContext(removal.WithStartTime(command.Context(), startedAt))
-		}
-	})
+	instrumentCommands(root, func(*cobra.Command) { hasStarted = true })
 
 	command, err := root.ExecuteContextC(ctx)
 	if err == nil {

@@ -52,7 +52,7 @@ func (s tableStore) runInterruptedCommand(line string, input io.Reader, beforeOp
 
 func TestCommandThatStallsBeforeItsOpenKeepsLaterCommits(t *testing.T) {
 	const putKey, getKey = "put p/k later", "get p/k"
-	const importParent, deleteParent, scanParent = "table import-parent --overwrite FILE", "table delete-parent orgs acme --yes --job removal", "table scan orgs/members acme"
+	const importParent, deleteParent, scanParent = "table import-parent --overwrite FILE --job import", "table delete-parent orgs acme --yes --job removal", "table scan orgs/members acme"
 	for _, test := range []struct{ stalled, write, read string }{
 		{"erase p/k --yes --job removal", putKey, getKey},
 		{"erase p/k --job removal", putKey, getKey},
@@ -60,7 +60,7 @@ func TestCommandThatStallsBeforeItsOpenKeepsLaterCommits(t *testing.T) {
 		{"table erase-parent orgs acme --yes --job removal", importParent, scanParent},
 		{deleteParent, importParent, scanParent},
 		{importParent, deleteParent, scanParent},
-		{"table restore-parent orgs acme --to TIME --yes", deleteParent, scanParent},
+		{"table restore-parent orgs acme --to TIME --yes --job restore", deleteParent, scanParent},
 	} {
 		t.Run(test.stalled, func(t *testing.T) {
 			t.Parallel()
@@ -78,7 +78,7 @@ func TestCommandThatStallsBeforeItsOpenKeepsLaterCommits(t *testing.T) {
 				store.requireCommand(expandLine(test.write))
 				expected = store.requireCommand(test.read)
 			})
-			if actual := store.requireCommand(test.read); actual != expected || strings.Contains(stderr, "ledger:") && !strings.Contains(stderr, "another call has changed the parent") {
+			if actual := store.requireCommand(test.read); actual != expected || strings.Contains(stderr, "ledger:") {
 				t.Errorf("output=%q stderr=%q, expected %q and a replay", actual, stderr, expected)
 			}
 		})

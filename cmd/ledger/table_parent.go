@@ -88,7 +88,7 @@ func newTableEraseParentCommand() *cobra.Command {
 	return command
 }
 
-const parentWriteNotes = "Readers can see the states in between. If the command is interrupted or hangs, run it again."
+const parentWriteNotes = "Readers can see the states in between. If the command is interrupted or hangs, run it again with the same --job."
 
 func newTableDeleteParentCommand() *cobra.Command {
 	command := newParentCommand(&cobra.Command{
@@ -149,12 +149,13 @@ the later ones. The history keeps all versions. A unique value that another pare
 before anything is changed.
 
 ` + parentWriteNotes,
-		Example: "  ledger table restore-parent orgs acme --to 2026-12-31T09:30:00Z --exclude orgs/audit",
-		PreRunE: func(*cobra.Command, []string) error {
+		Example: "  ledger table restore-parent orgs acme --to 2026-12-31T09:30:00Z --exclude orgs/audit --job ticket-4711",
+		PreRunE: func(command *cobra.Command, _ []string) error {
 			if timestamp == 0 {
 				return newUsageError("--to is required")
 			}
-			return nil
+			options.JobID = getJobID(command)
+			return requireJobID(command)
 		},
 	}, func(command *cobra.Command, parent parentOperand) error {
 		restore := func(options table.RestoreOptions) (table.ChangeReport, error) {
@@ -176,6 +177,7 @@ before anything is changed.
 	command.Flags().Var(&timestamp, "to", "restore the state at this commit timestamp or RFC 3339 time")
 	command.Flags().StringArrayVar(&options.Exclude, "exclude", nil, "leave the table, log or counter `GROUP/NAME` as it is; repeatable")
 	addConfirmationFlag(command)
+	addJobFlag(command)
 	addReportFlag(command, &printsJSON)
 	return command
 }
@@ -191,9 +193,10 @@ func newTableImportParentCommand() *cobra.Command {
 the tables that the database lacks. No record is written unless every line is valid and every unique value is free.
 
 ` + parentWriteNotes,
-		Example: "  ledger --store file:///srv/other table import-parent acme.jsonl",
+		Example: "  ledger --store file:///srv/other table import-parent acme.jsonl --job ticket-4711",
 		Args:    cobra.MaximumNArgs(1),
 		RunE: func(command *cobra.Command, operands []string) error {
+			options.JobID = getJobID(command)
 			input, err := readInput(command, append(operands, "-")[0], openSeekableInput)
 			if err != nil {
 				return err
@@ -216,6 +219,7 @@ the tables that the database lacks. No record is written unless every line is va
 		},
 	}
 	command.Flags().BoolVar(&options.Overwrite, "overwrite", false, "replace and delete what the parent already has")
+	addRequiredJobFlag(command)
 	addReportFlag(command, &printsJSON)
 	return command
 }

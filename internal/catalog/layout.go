@@ -16,7 +16,7 @@ import (
 //
 //	catalogTag                            the stored schema
 //	checkpointTag indexID databaseID      the progress of a backfill
-//	e                                     removal.ErasureKey
+//	e                                     unused since version 0.5
 //	e digest timestamp                    the marker of removal.Remover.FenceRestoresOfPrefix
 //	kindTag name key                      a record outside groups
 //	groupTag group length parent kindTag name rest

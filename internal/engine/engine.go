@@ -171,7 +171,7 @@ func (e *Engine) runAdmitted(ctx context.Context, name string, getGroupName func
 
 // RunUnboundedOperation runs a scan or a feed. It has no default timeout, and Close ends it.
 func (e *Engine) RunUnboundedOperation(ctx context.Context, name string, run func(context.Context) error) error {
-	ctx = overload.WithPriority(withOperationStartTime(ctx, name), overload.PriorityWait)
+	ctx = overload.WithPriority(ctx, overload.PriorityWait)
 	return e.traceUnboundedOperation(ctx, name, func(ctx context.Context) error {
 		if err := e.prepareMaintenance(ctx, name); err != nil {
 			return err

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -94,7 +95,7 @@ func HideUnknownOutcome(err error) error {
 
 // isStepwiseChange reports whether the operation called name commits in steps, which a later failure does not undo.
 func isStepwiseChange(name string) bool {
-	return isErasure(name) || name == "build_index" || name == "delete_parent" || name == "resume_job" || name == "cancel_job"
+	return isErasure(name) || slices.Contains([]string{"build_index", "delete_parent", "import_parent", "restore_parent", "resume_job", "cancel_job"}, name)
 }
 
 // interruptedChangeError is the ErrRetryable of such an operation. Only its last step was not applied.

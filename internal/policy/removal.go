@@ -4,12 +4,6 @@ import "time"
 
 // Erasure and retention.
 const (
-	// A removal commits nothing within RemovalStartTimeout of its call, so a first read that ends sooner precedes any repetition.
-	// It does not scale with the round trip, because a stall raises that measurement and does not slow a repetition elsewhere.
-	RemovalStartTimeout = 500 * time.Millisecond
-	// MaxRemovalSkewDelay bounds a removal's wait for an offset from the store's clock. It covers the tolerated 2 s, and bounds of that width.
-	MaxRemovalSkewDelay = 4 * time.Second
-
 	PurgePollInterval = 50 * time.Millisecond
 	// After PurgeTakeoverDelay without a step, a waiter writes the head, which takes over an expired claim.
 	PurgeTakeoverDelay = time.Second

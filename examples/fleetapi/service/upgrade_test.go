@@ -50,7 +50,7 @@ func TestSlugsOfVersion02KeepTheirOwner(t *testing.T) {
 		fencedSlugs := table.NewTable[string, legacySlug]("slugs") // Version 0.4 has built an index on it.
 		fence := table.NewIndex(fencedSlugs, "prevents-duplicate-slugs-do-not-drop", func(_ string, value legacySlug) string { return value.Org })
 		requireNoError(t, fence.BuildIndex(t.Context(), f.instances[0].DB, table.BuildOptions{RefuseOlderWriters: true}))
-		_, restoreErr := orgGroup.RestoreParent(t.Context(), f.instances[0].DB, "globex", beforeUpgrade, table.RestoreOptions{})
+		_, restoreErr := orgGroup.RestoreParent(t.Context(), f.instances[0].DB, "globex", beforeUpgrade, table.RestoreOptions{JobID: "restore"})
 		_, readErr := legacySlugs.LoadRecord(t.Context(), f.instances[0].DB, "production")
 		requireNoError(t, errors.Join(restoreErr, readErr))
 		f.publishConfig(http.StatusConflict, "production")

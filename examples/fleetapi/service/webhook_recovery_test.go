@@ -22,7 +22,7 @@ func TestWebhookKeepsIDOfRestoredEvent(t *testing.T) {
 		f.publishConfig(http.StatusCreated, "first")
 		r.requireSlugs(t, "first")
 		for _, timestamp := range []ledger.Timestamp{before, db.GetTimestamp()} {
-			_, err := orgGroup.RestoreParent(t.Context(), db, "acme", timestamp, table.RestoreOptions{})
+			_, err := orgGroup.RestoreParent(t.Context(), db, "acme", timestamp, table.RestoreOptions{JobID: jobtest.NewID()})
 			requireNoError(t, err)
 		}
 		r.requireSlugs(t, "first") // The receiver refuses another ID.

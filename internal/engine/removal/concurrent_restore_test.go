@@ -13,7 +13,7 @@ import (
 
 // restoreThrough restores acme to target on the instance db.
 func (d *database) restoreThrough(db *ledger.DB, target ledger.Commit, tables []table.Declaration) error {
-	_, err := orgs.RestoreParent(d.t.Context(), db, "acme", target.Timestamp, table.RestoreOptions{Tables: tables})
+	_, err := orgs.RestoreParent(d.t.Context(), db, "acme", target.Timestamp, table.RestoreOptions{JobID: jobtest.NewID(), Tables: tables})
 	return err
 }
 

@@ -54,14 +54,15 @@ func TestRestoreCommitsStreamInOrder(t *testing.T) {
 }
 
 // The import deletes the events, and is refused at its last record.
-func TestUndoCommitsStreamInOrder(t *testing.T) {
+func TestCancellationCommitsStreamInOrder(t *testing.T) {
 	runInDatabase(t, func(_ *testing.T, d *database) {
 		d.putProfiles("old")
 		export := d.exportParent("acme", table.ExportOptions{})
 		d.putProfiles("new")
 		expected, start := d.appendEventBatches()
-		_, err := d.importParent("acme", export, table.ImportOptions{Overwrite: true, Tables: declareInterruptedMembers(lastOldEmail, d.takeLastEmail)})
+		_, err := d.importParent("acme", export, table.ImportOptions{JobID: "stalled", Overwrite: true, Tables: declareInterruptedMembers(lastOldEmail, d.takeLastEmail)})
 		d.requireError(err, ledger.ErrKeyExists)
+		d.cancelStalledJob(0)
 		d.requireEventCommitOrder(start, expected)
 	}, withSmallBatches)
 }
@@ -76,10 +77,9 @@ func TestInterruptedAndRepeatedImportCommitsStreamInOrder(t *testing.T) {
 			export, target := d.exportParent("acme", table.ExportOptions{}), d.createOtherDatabase()
 			ctx, cancel := context.WithCancel(t.Context())
 			defer time.AfterFunc(delay, cancel).Stop()
-			_, err := orgs.ImportParent(ctx, target.db, "acme", strings.NewReader(export), table.ImportOptions{})
+			_, err := orgs.ImportParent(ctx, target.db, "acme", strings.NewReader(export), table.ImportOptions{JobID: "stalled"})
 			if isInterrupted = ctx.Err() != nil; isInterrupted {
-				time.Sleep(5 * time.Second) // An earlier repetition may be refused as concurrent.
-				_, err = target.importParent("acme", export, table.ImportOptions{})
+				_, err = target.importParent("acme", export, table.ImportOptions{JobID: "stalled"})
 			}
 			d.requireError(err, nil)
 			target.requireEventCommitOrder(start, expected)

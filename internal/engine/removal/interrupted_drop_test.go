@@ -66,7 +66,7 @@ func TestResumedRestoreWritesNoDroppedValue(t *testing.T) {
 					d.requireError(members.DropTable(t.Context(), db, jobtest.WithNewID()), nil)
 				}
 			}})))).DB
-			_, restoreErr := orgs.RestoreParent(t.Context(), db, "acme", target.Timestamp, table.RestoreOptions{})
+			_, restoreErr := orgs.RestoreParent(t.Context(), db, "acme", target.Timestamp, table.RestoreOptions{JobID: jobtest.NewID()})
 			_, err := members.LoadRecord(t.Context(), d.db, stalledMember)
 			if hasDropped = stepCount.Load() >= droppingStep; errors.Is(err, ledger.ErrNotFound) != hasDropped || droppingStep == 1 && !hasDropped {
 				t.Errorf("droppingStep=%d hasDropped=%t: restoreErr=%v err=%v, expected ErrNotFound only after the drop", droppingStep, hasDropped, restoreErr, err)

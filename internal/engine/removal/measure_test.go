@@ -86,7 +86,7 @@ func measureParents(t *testing.T, d *database) {
 		return getError(admin.ExportRecords(ctx, db, &increment, admin.ExportOptions{Since: before.Timestamp}))
 	})
 	restore := func(db *ledger.DB) error {
-		return getError(orgs.RestoreParent(ctx, db, "acme", before.Timestamp, table.RestoreOptions{}))
+		return getError(orgs.RestoreParent(ctx, db, "acme", before.Timestamp, table.RestoreOptions{JobID: jobtest.NewID()}))
 	}
 	d.measureCall("RestoreParent, 100 changes", restore)
 	d.requireError(orgs.DeleteParent(ctx, d.db, "acme", jobtest.WithNewID()), nil)
@@ -95,7 +95,7 @@ func measureParents(t *testing.T, d *database) {
 	d.requireParent("acme", export.String())
 	target := d.createOtherDatabase()
 	target.measureCall("ImportParent", func(db *ledger.DB) error {
-		return getError(orgs.ImportParent(ctx, db, "acme", bytes.NewReader(export.Bytes()), table.ImportOptions{}))
+		return getError(orgs.ImportParent(ctx, db, "acme", bytes.NewReader(export.Bytes()), table.ImportOptions{JobID: jobtest.NewID()}))
 	})
 	target.requireIntact(*measuredCount)
 }

@@ -1,6 +1,7 @@
 package removal_test
 
 import (
+	"cmp"
 	"errors"
 	"io"
 	"math"
@@ -41,11 +42,14 @@ func (d *database) requireParent(org, export string) {
 	}
 }
 
+// importParent and restoreParent start a new job, unless options has an ID.
 func (d *database) importParent(org, export string, options table.ImportOptions) (table.ChangeReport, error) {
+	options.JobID = cmp.Or(options.JobID, jobtest.NewID())
 	return orgs.ImportParent(d.t.Context(), d.db, org, strings.NewReader(export), options)
 }
 
 func (d *database) restoreParent(org string, commit ledger.Commit, options table.RestoreOptions) (table.ChangeReport, error) {
+	options.JobID = cmp.Or(options.JobID, jobtest.NewID())
 	return orgs.RestoreParent(d.t.Context(), d.db, org, commit.Timestamp, options)
 }
 

@@ -31,7 +31,7 @@ func TestRestoreWritesNoValueErasedDuringItsClosure(t *testing.T) {
 					d.requireError(names.EraseHistory(t.Context(), d.db, ada, jobtest.WithNewID()), nil)
 				}
 			})
-			_, restoreErr := orgs.RestoreParent(t.Context(), d.db, "acme", before.Timestamp, table.RestoreOptions{Tables: []table.Declaration{erasing}})
+			_, restoreErr := orgs.RestoreParent(t.Context(), d.db, "acme", before.Timestamp, table.RestoreOptions{JobID: jobtest.NewID(), Tables: []table.Declaration{erasing}})
 			_, err := names.LoadRecord(t.Context(), d.db, ada)
 			if hasErased = callCount >= erasingCall; errors.Is(err, ledger.ErrNotFound) != hasErased {
 				t.Errorf("erasingCall=%d hasErased=%t: restoreErr=%v err=%v, expected ErrNotFound only after the erasure", erasingCall, hasErased, restoreErr, err)

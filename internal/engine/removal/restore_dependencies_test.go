@@ -22,7 +22,7 @@ func TestErasureOfHistoryDuringRestoreKeepsHolder(t *testing.T) {
 			var report table.ChangeReport
 			var resume func() error
 			resume, isFinished = d.startAndDisconnect(func(db *ledger.DB, _ []table.Declaration) (err error) {
-				report, err = orgs.RestoreParent(t.Context(), db, "acme", target.Timestamp, table.RestoreOptions{})
+				report, err = orgs.RestoreParent(t.Context(), db, "acme", target.Timestamp, table.RestoreOptions{JobID: "stalled"})
 				return err
 			}, nil, func() { time.Sleep(delay) })
 			d.requireError(members.EraseHistory(t.Context(), d.db, lastProfileKey, jobtest.WithNewID()), nil)

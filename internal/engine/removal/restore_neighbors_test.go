@@ -41,7 +41,7 @@ func declareInterruptedMembers(email string, interrupt func()) []table.Declarati
 	return []table.Declaration{declared}
 }
 
-func TestRefusedRestoreAndImportAreUndone(t *testing.T) {
+func TestRefusedRestoreAndImportAreCanceled(t *testing.T) {
 	for _, isImport := range []bool{false, true} {
 		runInDatabase(t, func(t *testing.T, d *database) {
 			target := d.putProfiles("old")
@@ -56,11 +56,12 @@ func TestRefusedRestoreAndImportAreUndone(t *testing.T) {
 			})
 			var err error
 			if isImport {
-				_, err = d.importParent("acme", earlier, table.ImportOptions{Overwrite: true, Tables: tables})
+				_, err = d.importParent("acme", earlier, table.ImportOptions{JobID: "stalled", Overwrite: true, Tables: tables})
 			} else {
-				_, err = d.restoreParent("acme", target, table.RestoreOptions{Tables: tables})
+				_, err = d.restoreParent("acme", target, table.RestoreOptions{JobID: "stalled", Tables: tables})
 			}
 			d.requireError(err, ledger.ErrKeyExists)
+			d.cancelStalledJob(0)
 			_, err = seats.LoadRecord(t.Context(), d.db, "acme")
 			d.requireError(err, nil)
 			d.requireError(seats.EraseRecord(t.Context(), d.db, "acme", jobtest.WithNewID()), nil)

@@ -31,14 +31,14 @@ func TestRestoreUndoesRotationOfUniqueValues(t *testing.T) {
 			ctx, cancel := context.WithTimeout(t.Context(), timeout)
 			defer cancel()
 			killed := d.openInstance()
-			_, err := orgs.RestoreParent(ctx, killed.DB, "acme", first.Timestamp, table.RestoreOptions{})
+			_, err := orgs.RestoreParent(ctx, killed.DB, "acme", first.Timestamp, table.RestoreOptions{JobID: "stalled"})
 			if isInterrupted = ctx.Err() != nil; !isInterrupted {
 				d.requireError(err, nil)
 				d.requireParent("acme", export)
 			}
 			killed.DisconnectStore()
 			time.Sleep(time.Second)
-			_, err = d.restoreParent("acme", first, table.RestoreOptions{})
+			_, err = d.restoreParent("acme", first, table.RestoreOptions{JobID: "stalled"})
 			d.requireError(err, nil)
 			d.requireParent("acme", export)
 			d.requireIntact(recordCount)
@@ -99,7 +99,7 @@ func TestPausedRestoreWritesNoErasedValue(t *testing.T) {
 				d.commitWrites(func(tx *ledger.Tx) { members.DeleteRecord(tx, ada) })
 				paused, result := d.openInstance(), make(chan error, 1)
 				go func() {
-					_, err := orgs.RestoreParent(t.Context(), paused.DB, "acme", before.Timestamp, table.RestoreOptions{})
+					_, err := orgs.RestoreParent(t.Context(), paused.DB, "acme", before.Timestamp, table.RestoreOptions{JobID: jobtest.NewID()})
 					result <- err
 				}()
 				time.Sleep(delay)

@@ -3,7 +3,6 @@ package removal_test
 import (
 	"errors"
 	"fmt"
-	"io"
 	"regexp"
 	"strings"
 	"sync"
@@ -17,7 +16,7 @@ import (
 
 var lastProfileKey, lastOldEmail = memberKey{"acme", profileCount - 1}, fmt.Sprint("old", profileCount-1)
 
-// parentOperation gives acme the profiles with the email prefix "old".
+// parentOperation gives acme the profiles with the email prefix "old". Its job ID is "stalled".
 type parentOperation func(*ledger.DB, []table.Declaration) error
 
 // runForEachParentOperation calls script with an import, an overwriting import and a restore. export is their result.
@@ -33,9 +32,9 @@ func runForEachParentOperation(t *testing.T, script func(d *database, operation 
 				}
 				script(d, func(db *ledger.DB, tables []table.Declaration) (err error) {
 					if name == "restore" {
-						_, err = orgs.RestoreParent(t.Context(), db, "acme", target.Timestamp, table.RestoreOptions{Tables: tables})
+						_, err = orgs.RestoreParent(t.Context(), db, "acme", target.Timestamp, table.RestoreOptions{JobID: "stalled", Tables: tables})
 					} else {
-						_, err = orgs.ImportParent(t.Context(), db, "acme", strings.NewReader(export), table.ImportOptions{Overwrite: name == "overwrite", Tables: tables})
+						_, err = orgs.ImportParent(t.Context(), db, "acme", strings.NewReader(export), table.ImportOptions{JobID: "stalled", Overwrite: name == "overwrite", Tables: tables})
 					}
 					return err
 				}, export)
@@ -98,45 +97,14 @@ func TestResumedParentOperationKeepsLaterCommits(t *testing.T) {
 			d.putMember(lastProfileKey, member{Email: "changed"})
 			d.commitWrites(func(tx *ledger.Tx) { members.DeleteRecord(tx, memberKey{"acme", profileCount / 2}) })
 			expected := d.exportParent("acme", table.ExportOptions{})
-			if err := resume(); err != nil && !errors.Is(err, ledger.ErrKeyExists) {
-				d.requireError(err, table.ErrParentChanged)
-			}
+			d.requireError(resume(), nil)
 			d.requireParent("acme", expected)
 		})
 	}
 }
 
-// The pause is at each point from the refusal to the end of the undo.
-func TestResumedUndoKeepsResultOfRepetition(t *testing.T) {
-	for delay, isInterrupted := time.Duration(0), true; isInterrupted && !t.Failed(); delay += 200 * time.Millisecond {
-		isInterrupted = false
-		runForEachParentOperation(t, func(d *database, operation parentOperation, export string) {
-			resume, isFinished := d.startAndPauseAtLastBatch(operation, d.takeLastEmail, delay)
-			isInterrupted = isInterrupted || !isFinished
-			d.releaseLastEmail()
-			d.requireError(operation(d.db, nil), nil)
-			if err := resume(); !errors.Is(err, ledger.ErrKeyExists) {
-				d.requireError(err, table.ErrParentChanged)
-			}
-			d.requireParent("acme", export)
-		})
-	}
-}
-
-// The repetition has found most records equal to its target, and the first call undoes them during that check.
-func TestRepetitionWritesWhatWasUndoneDuringItsCheck(t *testing.T) {
-	runForEachParentOperation(t, func(d *database, operation parentOperation, export string) {
-		resume, _ := d.startAndPauseAtLastBatch(operation, d.takeLastEmail, 0)
-		d.requireError(operation(d.openInstance().DB, declareMembersWithInterruptedCheck(func() {
-			d.requireError(resume(), ledger.ErrKeyExists)
-			d.releaseLastEmail()
-		})), nil)
-		d.requireParent("acme", export)
-	})
-}
-
 // Nobody repeats the operation. One commit precedes the operation's write, and one repeats a value that it has written.
-func TestParentOperationAndItsUndoKeepConcurrentCommits(t *testing.T) {
+func TestParentOperationAndItsCancellationKeepConcurrentCommits(t *testing.T) {
 	runForEachParentOperation(t, func(d *database, operation parentOperation, _ string) {
 		firstKey, first := memberKey{"acme", 0}, member{Email: "old0", Profile: strings.Repeat(".", 1000)}
 		err := operation(d.db, declareInterruptedMembers(lastOldEmail, func() {
@@ -144,8 +112,9 @@ func TestParentOperationAndItsUndoKeepConcurrentCommits(t *testing.T) {
 			d.putMember(lastProfileKey, member{Email: "changed"})
 		}))
 		if d.requireError(err, table.ErrParentChanged); !strings.Contains(fmt.Sprint(err), "partly changed") {
-			d.t.Errorf("err=%v, expected it to report the record that was not undone", err)
+			d.t.Errorf("err=%v, expected it to report the partial change", err)
 		}
+		d.cancelStalledJob(0)
 		for key, expected := range map[memberKey]string{firstKey: first.Email, lastProfileKey: "changed"} {
 			if record, err := members.LoadRecord(d.t.Context(), d.db, key); err != nil || record.Value.Email != expected {
 				d.t.Errorf("key=%v email=%q err=%v, expected %q", key, record.Value.Email, err, expected)
@@ -156,76 +125,32 @@ func TestParentOperationAndItsUndoKeepConcurrentCommits(t *testing.T) {
 	})
 }
 
-// The erasure also removes the claim of the repetition.
 func TestResumedParentOperationWritesNothingAfterErasure(t *testing.T) {
 	runForEachParentOperation(t, func(d *database, operation parentOperation, _ string) {
 		err := operation(d.openInstance().DB, declareMembersWithInterruptedCheck(func() {
 			d.requireError(errors.Join(operation(d.db, nil), orgs.EraseParent(d.t.Context(), d.db, "acme", jobtest.WithNewID())), nil)
 		}))
-		d.requireError(err, table.ErrParentChanged)
+		d.requireError(err, nil)
 		d.requireIntact(0)
 	})
 }
 
-// replacedInput has the content replacement from its second pass on.
-type replacedInput struct {
-	*strings.Reader
-	replacement string
-}
-
-func (i replacedInput) Seek(offset int64, whence int) (int64, error) {
-	if whence == io.SeekStart {
-		i.Reset(i.replacement)
-	}
-	return i.Reader.Seek(offset, whence)
-}
-
-func TestImportOfReplacedInputIsUndone(t *testing.T) {
-	runInDatabase(t, func(t *testing.T, d *database) {
-		d.putProfiles("old")
-		checked := d.exportParent("acme", table.ExportOptions{})
-		d.putProfiles("new")
-		target := d.createOtherDatabase()
-		_, err := orgs.ImportParent(t.Context(), target.db, "acme", replacedInput{strings.NewReader(checked), d.exportParent("acme", table.ExportOptions{})}, table.ImportOptions{})
-		d.requireError(err, ledger.ErrInvalidArgument)
-		target.requireIntact(0)
-	}, withSmallBatches)
-}
-
-// The replacement starts with all of the checked changes.
-func TestImportOfExtendedInputIsUndone(t *testing.T) {
-	runInDatabase(t, func(t *testing.T, d *database) {
-		d.putMember(memberKey{"acme", -1}, member{Email: "checked"})
-		checked := d.exportParent("acme", table.ExportOptions{})
-		d.putProfiles("new")
-		target := d.createOtherDatabase()
-		target.putMember(memberKey{"acme", -1}, member{Email: "earlier"})
-		expected := target.exportParent("acme", table.ExportOptions{})
-		_, err := orgs.ImportParent(t.Context(), target.db, "acme", replacedInput{strings.NewReader(checked), d.exportParent("acme", table.ExportOptions{})}, table.ImportOptions{Overwrite: true})
-		if d.requireError(err, ledger.ErrInvalidArgument); strings.Contains(err.Error(), "partly changed") {
-			t.Errorf("err=%v, expected a complete undo", err)
-		}
-		target.requireParent("acme", expected)
-	}, withSmallBatches)
-}
-
-func TestRefusedImportWithIdempotencyRecordIsUndone(t *testing.T) {
-	runInDatabase(t, func(t *testing.T, d *database) {
+func TestRefusedImportWithIdempotencyRecordIsCanceled(t *testing.T) {
+	runInDatabase(t, func(_ *testing.T, d *database) {
 		empty := d.exportParent("acme", table.ExportOptions{})
 		d.putProfiles("old")
 		d.commitWrites(func(*ledger.Tx) {}, ledger.WithIdempotencyKey("request"), orgs.WithIdempotencyParent("acme"))
 		target := d.createOtherDatabase()
-		_, err := target.importParent("acme", d.exportParent("acme", table.ExportOptions{}), table.ImportOptions{Tables: declareInterruptedMembers(lastOldEmail, target.takeLastEmail)})
-		if d.requireError(err, ledger.ErrKeyExists); strings.Contains(err.Error(), "partly changed") {
-			t.Errorf("err=%v, expected a complete undo", err)
-		}
+		_, err := target.importParent("acme", d.exportParent("acme", table.ExportOptions{}), table.ImportOptions{JobID: "stalled", Tables: declareInterruptedMembers(lastOldEmail, target.takeLastEmail)})
+		d.requireError(err, ledger.ErrKeyExists)
+		target.cancelStalledJob(0)
 		target.requireParent("acme", empty)
 	}, withSmallBatches)
 }
 
-// During the pause the protection lapses, and a policy trims the history that both the operation and its undo need.
+// During the pause the protection lapses, and a policy trims the history that the operation needs.
 func TestParentOperationWithLapsedProtectionKeepsRecords(t *testing.T) {
-	for isRepeated, pattern := range map[bool]string{false: "partly changed.*history is unavailable", true: "superseded"} {
+	for isRepeated, pattern := range map[bool]string{false: "partly changed", true: "<nil>"} {
 		runForEachParentOperation(t, func(d *database, operation parentOperation, _ string) {
 			paused, expected := d.openInstance(), ""
 			err := operation(paused.DB, declareInterruptedMembers(lastOldEmail, func() {

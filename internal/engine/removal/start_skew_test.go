@@ -2,7 +2,6 @@ package removal_test
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"maps"
 	"strings"
@@ -12,7 +11,6 @@ import (
 
 	"github.com/nuvola-fleet/ledger"
 	"github.com/nuvola-fleet/ledger/admin"
-	"github.com/nuvola-fleet/ledger/internal/engine/removal"
 	"github.com/nuvola-fleet/ledger/internal/lab/jobtest"
 	"github.com/nuvola-fleet/ledger/ledgertest"
 	"github.com/nuvola-fleet/ledger/objectstore/faultstore"
@@ -28,11 +26,11 @@ func runForEachRemoval(t *testing.T, script func(d *database, call removalCall))
 	maps.Copy(calls, keyRemovals)
 	maps.Copy(calls, recordRemovals)
 	calls["RestoreParent"] = func(ctx context.Context, db *ledger.DB) error {
-		_, err := orgs.RestoreParent(ctx, db, "acme", target, table.RestoreOptions{})
+		_, err := orgs.RestoreParent(ctx, db, "acme", target, table.RestoreOptions{JobID: "stalled"})
 		return err
 	}
 	calls["ImportParent"] = func(ctx context.Context, db *ledger.DB) error {
-		_, err := orgs.ImportParent(ctx, db, "acme", strings.NewReader(export), table.ImportOptions{Overwrite: true})
+		_, err := orgs.ImportParent(ctx, db, "acme", strings.NewReader(export), table.ImportOptions{JobID: "stalled", Overwrite: true})
 		return err
 	}
 	for name, call := range calls {
@@ -57,9 +55,7 @@ func (d *database) openInstanceWithClockOffset(offset time.Duration) *ledger.DB 
 // requireLaterVersionsAfter checks the result of a stalled call whose repetition the values "later" and "latest" have followed.
 func (d *database) requireLaterVersionsAfter(err error) {
 	d.t.Helper()
-	if !errors.Is(err, table.ErrParentChanged) {
-		d.requireError(err, nil)
-	}
+	d.requireError(err, nil)
 	d.requireLastVersions("latest", "later")
 }
 
@@ -72,13 +68,12 @@ func TestStalledFirstReadKeepsLaterCommitsAtAnyClockOffsets(t *testing.T) {
 					t.Parallel()
 					runForEachRemoval(t, func(d *database, call removalCall) {
 						ctx, stalled := d.t.Context(), d.openInstanceWithClockOffset(stalledOffset)
-						stalledContext := removal.WithStartTime(ctx, time.Now())
 						d.requireError(call(ctx, d.openInstanceWithClockOffset(repetitionOffset)), nil)
 						d.db = d.openInstanceWithClockOffset(writerOffset)
 						d.putKeyAndMember("later")
 						d.putKeyAndMember("latest")
 						time.Sleep(time.Second)
-						d.requireLaterVersionsAfter(call(stalledContext, stalled))
+						d.requireLaterVersionsAfter(call(ctx, stalled))
 					})
 				})
 			}
@@ -89,11 +84,10 @@ func TestStalledFirstReadKeepsLaterCommitsAtAnyClockOffsets(t *testing.T) {
 func TestFirstReadDirectlyAfterRepetitionKeepsLaterCommits(t *testing.T) {
 	runForEachRemoval(t, func(d *database, call removalCall) {
 		d.db = d.OpenInstance().DB // It has no latency.
-		stalledContext := removal.WithStartTime(d.t.Context(), time.Now())
 		d.requireError(call(d.t.Context(), d.db), nil)
 		d.putKeyAndMember("later")
 		d.putKeyAndMember("latest")
-		d.requireLaterVersionsAfter(call(stalledContext, d.OpenInstance().DB))
+		d.requireLaterVersionsAfter(call(d.t.Context(), d.OpenInstance().DB))
 	})
 }
 
@@ -183,19 +177,19 @@ func TestRemovalFollowsImportWithFutureTimestamp(t *testing.T) {
 
 const slowRequestLatency = 400 * time.Millisecond
 
-// runWithFlushedClaim passes script a restore, and a slow instance that must load a tree node to read the claim of an earlier one. The store reports no time.
-func runWithFlushedClaim(t *testing.T, script func(d *database, slow *ledgertest.Instance, restore func(*ledger.DB) error, export string)) {
+// runWithFlushedGeneration passes script a restore, and a slow instance that must load a tree node to read the generation of an earlier one. The store reports no time.
+func runWithFlushedGeneration(t *testing.T, script func(d *database, slow *ledgertest.Instance, restore func(*ledger.DB) error, export string)) {
 	t.Helper()
 	synctest.Test(t, func(t *testing.T) {
 		d := &database{Database: ledgertest.NewDatabase(t), t: t, options: []ledger.Option{withSmallBatches}}
 		d.db = d.openInstance().DB
 		target, export := d.putProfiles("old").Timestamp, d.exportParent("acme", table.ExportOptions{})
 		restore := func(db *ledger.DB) error {
-			_, err := orgs.RestoreParent(t.Context(), db, "acme", target, table.RestoreOptions{})
+			_, err := orgs.RestoreParent(t.Context(), db, "acme", target, table.RestoreOptions{JobID: "stalled"})
 			return err
 		}
 		d.putProfiles("new")
-		d.requireError(restore(d.db), nil)
+		d.expectReport(profileCount, 0, 0)(d.restoreParent("acme", ledger.Commit{Timestamp: target}, table.RestoreOptions{}))
 		d.putProfiles("newer")
 		time.Sleep(time.Hour)
 		slow := d.openInstance()
@@ -206,17 +200,17 @@ func runWithFlushedClaim(t *testing.T, script func(d *database, slow *ledgertest
 	})
 }
 
-func TestRestoreFollowsFlushedClaimWithoutStoreTime(t *testing.T) {
-	runWithFlushedClaim(t, func(d *database, slow *ledgertest.Instance, restore func(*ledger.DB) error, export string) {
+func TestRestoreFollowsFlushedGenerationWithoutStoreTime(t *testing.T) {
+	runWithFlushedGeneration(t, func(d *database, slow *ledgertest.Instance, restore func(*ledger.DB) error, export string) {
 		d.requireError(restore(slow.DB), nil)
 		d.requireParent("acme", export)
 	})
 }
 
-// The restore stalls before, in and after each of its reads of the claim.
-func TestRestoreStalledInReadOfClaimKeepsLaterCommit(t *testing.T) {
+// The restore stalls before, in and after each of its first reads.
+func TestRestoreStalledInFirstReadsKeepsLaterCommit(t *testing.T) {
 	for delay := 50 * time.Millisecond; delay < 4*slowRequestLatency; delay += slowRequestLatency / 2 {
-		runWithFlushedClaim(t, func(d *database, slow *ledgertest.Instance, restore func(*ledger.DB) error, _ string) {
+		runWithFlushedGeneration(t, func(d *database, slow *ledgertest.Instance, restore func(*ledger.DB) error, _ string) {
 			result := make(chan error, 1)
 			go func() { result <- restore(slow.DB) }()
 			time.Sleep(delay)
@@ -225,7 +219,7 @@ func TestRestoreStalledInReadOfClaimKeepsLaterCommit(t *testing.T) {
 			d.putProfiles("later")
 			expected := d.exportParent("acme", table.ExportOptions{})
 			slow.ReconnectStore()
-			d.requireError(<-result, table.ErrParentChanged)
+			d.requireError(<-result, nil)
 			d.requireParent("acme", expected)
 		})
 	}

@@ -33,19 +33,18 @@ func (d *database) stallCallsWithClockAhead(offset time.Duration) {
 	ctx, target := d.t.Context(), d.putMember(stalledMember, member{Email: "target"})
 	export := d.exportParent("acme", table.ExportOptions{})
 	for _, test := range []struct {
-		name    string
-		refusal error
-		call    func(*ledger.DB) error
+		name string
+		call func(*ledger.DB) error
 	}{
-		{"RestoreParent", table.ErrParentChanged, func(db *ledger.DB) error {
-			_, err := orgs.RestoreParent(ctx, db, "acme", target.Timestamp, table.RestoreOptions{})
+		{"RestoreParent", func(db *ledger.DB) error {
+			_, err := orgs.RestoreParent(ctx, db, "acme", target.Timestamp, table.RestoreOptions{JobID: "restore"})
 			return err
 		}},
-		{"ImportParent", table.ErrParentChanged, func(db *ledger.DB) error {
-			_, err := orgs.ImportParent(ctx, db, "acme", strings.NewReader(export), table.ImportOptions{Overwrite: true})
+		{"ImportParent", func(db *ledger.DB) error {
+			_, err := orgs.ImportParent(ctx, db, "acme", strings.NewReader(export), table.ImportOptions{JobID: "import", Overwrite: true})
 			return err
 		}},
-		{"DeleteParent", nil, func(db *ledger.DB) error { return orgs.DeleteParent(ctx, db, "acme", withStalledJobID) }},
+		{"DeleteParent", func(db *ledger.DB) error { return orgs.DeleteParent(ctx, db, "acme", withStalledJobID) }},
 	} {
 		d.putMember(stalledMember, member{Email: "earlier"})
 		resume := d.startWithClockAhead(offset, test.call)
@@ -57,7 +56,7 @@ func (d *database) stallCallsWithClockAhead(offset time.Duration) {
 			d.requireError(err, nil)
 		}
 		if record.Value.Email == "later" {
-			d.requireError(callErr, test.refusal)
+			d.requireError(callErr, nil)
 		} else {
 			d.t.Errorf("%s: email=%q err=%v, expected the later commit", test.name, record.Value.Email, callErr)
 		}
@@ -101,11 +100,11 @@ func TestDeletionKeepsCommitAfterImmediateRepetition(t *testing.T) {
 }
 
 // The repetition finds nothing to change.
-func TestRepetitionWithoutChangesSupersedesStalledRestore(t *testing.T) {
+func TestStalledRestoreReplaysRepetitionWithoutChanges(t *testing.T) {
 	runInDatabase(t, func(t *testing.T, d *database) {
 		target := d.putMember(stalledMember, member{Email: "target"})
 		restoreParent := func(db *ledger.DB) error {
-			_, err := orgs.RestoreParent(t.Context(), db, "acme", target.Timestamp, table.RestoreOptions{})
+			_, err := orgs.RestoreParent(t.Context(), db, "acme", target.Timestamp, table.RestoreOptions{JobID: "stalled"})
 			return err
 		}
 		resume := d.startWithClockAhead(0, restoreParent)
@@ -113,7 +112,7 @@ func TestRepetitionWithoutChangesSupersedesStalledRestore(t *testing.T) {
 		d.putKeyAndMember("later")
 		err := resume()
 		d.requireLastVersions("later")
-		d.requireError(err, table.ErrParentChanged)
+		d.requireError(err, nil)
 	})
 }
 

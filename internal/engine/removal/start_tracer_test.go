@@ -36,7 +36,7 @@ func (interruptingTracerProvider) Tracer(string, ...trace.TracerOption) trace.Tr
 func TestCallStalledInTracerKeepsCommitsAfterItsRepetition(t *testing.T) {
 	var target ledger.Timestamp
 	calls := map[string]removalCall{"RestoreParent": func(ctx context.Context, db *ledger.DB) error {
-		_, err := orgs.RestoreParent(ctx, db, "acme", target, table.RestoreOptions{})
+		_, err := orgs.RestoreParent(ctx, db, "acme", target, table.RestoreOptions{JobID: "stalled"})
 		return err
 	}}
 	maps.Copy(calls, keyRemovals)
@@ -58,16 +58,16 @@ func TestCallStalledInTracerKeepsCommitsAfterItsRepetition(t *testing.T) {
 }
 
 type interruptingInput struct {
-	io.ReadSeeker
+	io.Reader
 	interrupt func()
 }
 
-func (i interruptingInput) Seek(offset int64, whence int) (int64, error) {
+func (i interruptingInput) Read(buffer []byte) (int, error) {
 	i.interrupt()
-	return i.ReadSeeker.Seek(offset, whence)
+	return i.Reader.Read(buffer)
 }
 
-func TestImportStalledInSeekKeepsCommitAfterItsRepetition(t *testing.T) {
+func TestImportStalledInReadKeepsCommitAfterItsRepetition(t *testing.T) {
 	runInDatabase(t, func(t *testing.T, d *database) {
 		d.putMember(stalledMember, member{Email: "target"})
 		export, expected := d.exportParent("acme", table.ExportOptions{}), ""
@@ -75,8 +75,8 @@ func TestImportStalledInSeekKeepsCommitAfterItsRepetition(t *testing.T) {
 			d.requireError(newImportCall(t, export)(d.db), nil)
 			d.putMember(stalledMember, member{Email: "later"})
 			expected = d.exportParent("acme", table.ExportOptions{})
-		})}, table.ImportOptions{Overwrite: true})
-		d.requireError(err, table.ErrParentChanged)
+		})}, table.ImportOptions{JobID: "stalled", Overwrite: true})
+		d.requireError(err, nil)
 		d.requireParent("acme", expected)
 	})
 }

@@ -39,6 +39,6 @@ func TestParentOperationWithStalledFirstReadKeepsLaterCommits(t *testing.T) {
 		stalled.ReconnectStore()
 		err := <-result
 		d.requireParent("acme", expected)
-		d.requireError(err, table.ErrParentChanged)
+		d.requireError(err, nil)
 	})
 }

@@ -66,17 +66,11 @@ func TestResumedRemovalKeepsRestoredParent(t *testing.T) {
 			t.Run(fmt.Sprintf("%s/isImport=%t", name, isImport), func(t *testing.T) {
 				t.Parallel()
 				pauseAtEachBatch(t, recordRemovals[name], func(d *database, target ledger.Commit, export string, resume func() error) {
-					writeParent := func() (err error) {
-						if isImport {
-							_, err = d.importParent("acme", export, table.ImportOptions{Overwrite: true})
-						} else {
-							_, err = d.restoreParent("acme", target, table.RestoreOptions{})
-						}
-						return err
-					}
-					err := writeParent()
-					if name == "EraseParent" && errors.Is(err, table.ErrParentChanged) { // The erasure has ended after the start of that call.
-						err = writeParent()
+					var err error
+					if isImport {
+						_, err = d.importParent("acme", export, table.ImportOptions{Overwrite: true})
+					} else {
+						_, err = d.restoreParent("acme", target, table.RestoreOptions{})
 					}
 					restoredCount, expectedErr := profileCount, error(nil)
 					if name == "EraseParent" && !isImport {

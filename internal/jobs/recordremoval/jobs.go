@@ -20,10 +20,10 @@ func init() {
 			return removal.Plan{Keys: keyrange.Set{r.Keys}, PrepareBatch: removal.RetainCurrentValues, EraseVersions: r.eraseValues}
 		},
 		jobs.KindEraseStream: (*RecordRange).planRangeErasure,
-		jobs.KindEraseParent: func(r *RecordRange) removal.Plan { return r.revokeClaim(r.planRangeErasure()) },
+		jobs.KindEraseParent: func(r *RecordRange) removal.Plan { return r.withNextGeneration(r.planRangeErasure()) },
 		jobs.KindDeleteParent: func(r *RecordRange) removal.Plan {
 			idempotencyKeys := keyrange.ForPrefix(r.Keys.Start + catalog.IdempotencyTag)
-			return r.revokeClaim(removal.Plan{Keys: keyrange.Set{r.Keys}.SubtractSet(keyrange.Set{idempotencyKeys}), PrepareBatch: r.prepareBatch})
+			return r.withNextGeneration(removal.Plan{Keys: keyrange.Set{r.Keys}.SubtractSet(keyrange.Set{idempotencyKeys}), PrepareBatch: r.prepareBatch})
 		},
 	} {
 		removal.RegisterPlanner(kind, func(e *engine.Engine, job jobs.Definition) removal.Plan {

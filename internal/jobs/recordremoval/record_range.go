@@ -41,6 +41,13 @@ func NewRecordRange(e *engine.Engine, keys keyrange.Range) *RecordRange {
 	return &RecordRange{Remover: removal.NewRemover(e), Engine: e, Keys: keys, scanned: map[uint64]*EntryScan{}, scanLock: semaphore.NewWeighted(1)}
 }
 
+// NewParentRange returns the range of all keys of parent.
+func NewParentRange(e *engine.Engine, parent *ParentScope) *RecordRange {
+	r := NewRecordRange(e, keyrange.ForPrefix(parent.Prefix))
+	r.Parent = parent
+	return r
+}
+
 // RunScanningOperation calls run, which opens its own snapshots, and again if a removal has overtaken one of them.
 func RunScanningOperation(ctx context.Context, e *engine.Engine, name string, run func(context.Context) error) error {
 	const maxRunCount = 5

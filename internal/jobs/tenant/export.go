@@ -81,33 +81,21 @@ func getCurrentTimestamp(ctx context.Context, r *recordremoval.RecordRange) (uin
 }
 
 // selectCollections is ParentScope.SelectKeys that refuses an unknown name, so that a typing
-// error changes nothing. It also leaves out the tables that have been dropped since the snapshot.
+// error changes nothing. db is nil if an earlier call has checked the names. It also leaves out the tables that have been dropped since the snapshot.
 func (s *ParentSnapshot) selectCollections(ctx context.Context, db *ledger.DB, excluded []string, includesIdempotency bool) (keyrange.Set, error) {
-	search := catalog.NewCollectionSearch(db)
-	if len(excluded) > 0 {
-		if _, err := search.SearchPrefix(ctx, s.Parent.Prefix, false); err != nil {
-			return nil, err
-		}
-	}
 	trimmed, err := s.listTrimmedCollections(ctx)
+	if err == nil && db != nil && len(excluded) > 0 {
+		err = s.checkCollectionNames(ctx, db, excluded, trimmed)
+	}
 	if err != nil {
 		return nil, err
 	}
 	var dropped, unreadable []string
 	for _, info := range trimmed {
-		if search.Found[catalog.CollectionID{Name: info.Name, Kind: info.Kind}] = info.CollectionInfo; s.isDropped(info) {
+		if s.isDropped(info) {
 			dropped = append(dropped, info.Name)
 		} else if info.floorTimestamp > s.ScanOptions.AsOf.Timestamp && !slices.Contains(excluded, info.Name) {
 			unreadable = append(unreadable, info.Name)
-		}
-	}
-	for _, name := range excluded {
-		_, err := search.FindCollection(ctx, name, []tabletype.Kind{tabletype.KindTable, tabletype.KindLog, tabletype.KindCounter})
-		if errors.Is(err, ledger.ErrNotFound) || !strings.HasPrefix(name, s.Parent.GroupName+"/") {
-			err = fmt.Errorf("%w: the excluded name %q is no table, log or counter of the form \"%s/NAME\"", ledger.ErrInvalidArgument, name, s.Parent.GroupName)
-		}
-		if err != nil {
-			return nil, err
 		}
 	}
 	if slices.Sort(unreadable); len(unreadable) > 0 {
@@ -115,6 +103,26 @@ func (s *ParentSnapshot) selectCollections(ctx context.Context, db *ledger.DB, e
 			ledger.ErrHistoryUnavailable, slices.Compact(unreadable), s.ScanOptions.AsOf.Timestamp)
 	}
 	return s.Parent.SelectKeys(excluded, dropped, includesIdempotency), nil
+}
+
+func (s *ParentSnapshot) checkCollectionNames(ctx context.Context, db *ledger.DB, excluded []string, trimmed []trimmedCollection) error {
+	search := catalog.NewCollectionSearch(db)
+	if _, err := search.SearchPrefix(ctx, s.Parent.Prefix, false); err != nil {
+		return err
+	}
+	for _, info := range trimmed {
+		search.Found[catalog.CollectionID{Name: info.Name, Kind: info.Kind}] = info.CollectionInfo
+	}
+	for _, name := range excluded {
+		_, err := search.FindCollection(ctx, name, []tabletype.Kind{tabletype.KindTable, tabletype.KindLog, tabletype.KindCounter})
+		if errors.Is(err, ledger.ErrNotFound) || !strings.HasPrefix(name, s.Parent.GroupName+"/") {
+			err = fmt.Errorf("%w: the excluded name %q is no table, log or counter of the form \"%s/NAME\"", ledger.ErrInvalidArgument, name, s.Parent.GroupName)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 type trimmedCollection struct {
@@ -136,17 +144,6 @@ func (s *ParentSnapshot) omitDroppingTables(keys keyrange.Set) keyrange.Set {
 		}
 	}
 	return keys
-}
-
-// omitDroppedTables is omitDroppingTables that also omits the tables whose drop has ended.
-func (s *ParentSnapshot) omitDroppedTables(ctx context.Context, keys keyrange.Set) (keyrange.Set, error) {
-	trimmed, err := s.listTrimmedCollections(ctx)
-	for _, info := range trimmed {
-		if s.isDropped(info) {
-			keys = s.Parent.OmitTable(keys, info.Name)
-		}
-	}
-	return s.omitDroppingTables(keys), err
 }
 
 // listTrimmedCollections returns the collections that have a history floor. They may have no key any more.
@@ -172,7 +169,7 @@ type ParentRecord struct {
 	indexValues [][]string
 	// origin is set for an idempotency record that is copied.
 	origin txn.Origin
-	// replacedTimestamp is, in a change, the result of getValueTimestamp for the version that it was compared with.
+	// replacedTimestamp is, in a change of a cancellation, the timestamp of the version that it reverts.
 	replacedTimestamp uint64
 }
 

@@ -3,8 +3,10 @@ package tenant
 import (
 	"cmp"
 	"context"
+	"crypto/sha256"
 	"errors"
 	"fmt"
+	"io"
 	"iter"
 	"slices"
 	"strings"
@@ -14,6 +16,7 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
 	"github.com/nuvola-fleet/ledger/internal/format/tree"
 	"github.com/nuvola-fleet/ledger/internal/format/tupletext"
+	"github.com/nuvola-fleet/ledger/internal/jobs"
 	"github.com/nuvola-fleet/ledger/internal/jobs/recordremoval"
 	"github.com/nuvola-fleet/ledger/internal/read"
 	"github.com/nuvola-fleet/ledger/internal/transfer"
@@ -21,69 +24,76 @@ import (
 	"github.com/nuvola-fleet/ledger/table/tabletype"
 )
 
-// ParentImport compares an export with the current state of a parent.
-type ParentImport struct {
-	Input      transfer.VerifiedInput
+// ImportSettings is table.ImportOptions with untyped declarations.
+type ImportSettings struct {
+	JobID      string
 	Overwrites bool
-	current    *ParentSnapshot
-	writer     *ParentWriter
+	Tables     []*catalog.TableDeclaration
+}
+
+// parentImport compares an export with the state of a parent in the snapshot of its writer.
+type parentImport struct {
+	*ParentWriter
+	input      *io.SectionReader
+	overwrites bool
 	selected   keyrange.Set
 	// streams has those of the last pass of visitChanges.
 	streams *transfer.StreamImport
 }
 
-func (j *ParentImport) ImportRecords(ctx context.Context, claim *recordremoval.ParentClaim, tables []*catalog.TableDeclaration) (report tabletype.ChangeReport, err error) {
-	timestamp, err := loadCheckTimestamp(ctx, claim)
+// ImportParent runs the job that imports input into r. It reads a copy of input, which so cannot change.
+func ImportParent(ctx context.Context, r *recordremoval.RecordRange, input io.Reader, settings ImportSettings) (report tabletype.ChangeReport, err error) {
+	if err := jobs.CheckID(settings.JobID); err != nil {
+		return report, err
+	}
+	digest, size := sha256.New(), int64(0)
+	file, err := transfer.WriteTemporaryFile(func(file io.Writer) (err error) {
+		size, err = io.Copy(io.MultiWriter(file, digest), input)
+		return err
+	})
 	if err != nil {
 		return report, err
 	}
-	if j.current, err = openParentSnapshot(ctx, claim.RecordRange, timestamp); err != nil {
-		return report, err
-	}
-	defer j.current.protection.Release(ctx)
-	j.writer = NewParentWriter(j.current, claim, tables)
-	j.writer.resolveConflict, j.writer.replacementSource = j.refuseConflict, j.visitReplacementChanges
-	checked, err := j.writer.CheckChanges(ctx, j.visitChanges)
-	if errors.Is(err, ledger.ErrKeyExists) {
-		return report, fmt.Errorf("%w; nothing was changed", err)
-	}
-	if err == nil {
-		err = j.checkRepetition(ctx, checked, timestamp)
-	}
-	if err == nil {
-		err = claim.AcquireClaim(ctx, timestamp)
-	}
+	defer file.Close()
+	header, err := ReadHeader(io.NewSectionReader(file, 0, size))
 	if err != nil {
 		return report, err
 	}
+	request := jobs.Request{ID: settings.JobID, Kind: jobs.KindImportParent, InputDigest: string(digest.Sum(nil))}
+	parameters := jobParameters{Excluded: slices.Sorted(slices.Values(header.Excluded)), Overwrites: settings.Overwrites}
+	return runJob(ctx, r, request, parameters, func(ctx context.Context, timestamp uint64) (changePlan, error) {
+		snapshot, err := openParentSnapshot(ctx, r, timestamp)
+		if err != nil {
+			return changePlan{}, err
+		}
+		j := &parentImport{ParentWriter: NewParentWriter(snapshot, settings.Tables), input: io.NewSectionReader(file, 0, size), overwrites: settings.Overwrites}
+		_, err = j.CheckChanges(ctx, j.visitChanges)
+		return changePlan{j.ParentWriter, j.commitImport}, err
+	})
+}
+
+// ReadHeader returns the header of the export in input.
+func ReadHeader(input io.Reader) (header *ParentHeader, err error) {
+	parser := &ParentParser{Begin: func(first *ParentHeader) error {
+		header = first
+		_, err := tupletext.ParseJSON(header.Parent, header.ParentTypes)
+		return cmp.Or(err, io.EOF)
+	}}
+	if err = parser.ReadInput(input); errors.Is(err, io.EOF) && header != nil {
+		return header, nil
+	}
+	return nil, err
+}
+
+func (j *parentImport) commitImport(ctx context.Context) (tabletype.ChangeReport, error) {
 	if err := j.commitGaps(ctx); err != nil {
-		return report, err
+		return tabletype.ChangeReport{}, err
 	}
-	return j.writer.commitOrUndoChanges(ctx, j.visitChanges, keyrange.Set{claim.Keys}, timestamp)
-}
-
-// refuseConflict is the ParentWriter.resolveConflict of an import.
-func (j *ParentImport) refuseConflict(change, stored *tree.Entry) (isWritten bool, err error) {
-	if isWritten, err = refuseConflict(j.current.Parent, change, stored); err != nil && !j.Overwrites {
-		err = fmt.Errorf("%w: %w", err, ledger.ErrKeyExists)
-	}
-	return isWritten, err
-}
-
-// readInput passes the input to parser. It fails if that differs from the input that was checked.
-func (j *ParentImport) readInput(parser *ParentParser) error {
-	return parser.ReadInput(j.Input.NewReader())
-}
-
-// visitReplacementChanges is visitChanges for the current content of the input, which has not been checked.
-func (j *ParentImport) visitReplacementChanges(ctx context.Context, visit func(ParentRecord) error) error {
-	replacement := *j
-	replacement.Input = transfer.VerifiedInput{Source: j.Input.Source}
-	return replacement.visitChanges(ctx, visit)
+	return j.commitChanges(ctx, j.visitChanges)
 }
 
 // visitChanges is a changeSource.
-func (j *ParentImport) visitChanges(ctx context.Context, visit func(ParentRecord) error) error {
+func (j *parentImport) visitChanges(ctx context.Context, visit func(ParentRecord) error) error {
 	var stored tree.Entry // Its key is empty at the end.
 	var scanErr error
 	hadValues := false
@@ -95,13 +105,12 @@ func (j *ParentImport) visitChanges(ctx context.Context, visit func(ParentRecord
 	}
 	replaceStored := func(record ParentRecord) (err error) {
 		switch {
-		case strings.HasPrefix(stored.Key, j.current.Parent.Prefix+catalog.IdempotencyTag) && (record.IsTombstone() || !txn.OutranksRecord(&record.Entry, &stored)):
+		case strings.HasPrefix(stored.Key, j.Parent.Prefix+catalog.IdempotencyTag) && (record.IsTombstone() || !txn.OutranksRecord(&record.Entry, &stored)):
 		case recordremoval.HasSameValue(&record.Entry, &stored):
-		case j.Overwrites || strings.HasPrefix(stored.Key, j.current.Parent.Prefix+catalog.IdempotencyTag):
-			record.replacedTimestamp = stored.Timestamp
+		case j.overwrites || strings.HasPrefix(stored.Key, j.Parent.Prefix+catalog.IdempotencyTag):
 			err = visit(record)
 		default:
-			err = fmt.Errorf("the import would change or delete %s: %w", j.current.Parent.DescribeRecord(stored.Key), ledger.ErrKeyExists)
+			err = fmt.Errorf("the import would change or delete %s: %w", j.Parent.DescribeRecord(stored.Key), ledger.ErrKeyExists)
 		}
 		return cmp.Or(err, loadStored())
 	}
@@ -111,13 +120,13 @@ func (j *ParentImport) visitChanges(ctx context.Context, visit func(ParentRecord
 		}
 		return err
 	}
-	parser := &ParentParser{parent: j.current.Parent, addTable: j.writer.addExportedTable}
+	parser := &ParentParser{parent: j.Parent, addTable: j.addExportedTable}
 	j.streams = &parser.streams
 	parser.Begin = func(header *ParentHeader) error {
 		if err := j.checkHeader(header); err != nil {
 			return err
 		}
-		j.selected = j.current.omitDroppingTables(j.current.Parent.SelectKeys(header.Excluded, nil, true))
+		j.selected = j.omitDroppingTables(j.Parent.SelectKeys(header.Excluded, nil, true))
 		err := loadStored()
 		hadValues = stored.Key != ""
 		return err
@@ -134,25 +143,25 @@ func (j *ParentImport) visitChanges(ctx context.Context, visit func(ParentRecord
 		}
 		return visitErr
 	}
-	if err := j.readInput(parser); err != nil {
+	if err := parser.ReadInput(io.NewSectionReader(j.input.Outer())); err != nil {
 		return cmp.Or(visitErr, err)
 	}
-	if !parser.hasCollectionRecord && hadValues && j.Overwrites {
-		return newInputError("the export has no record, so the import would only delete parent %v; use DeleteParent for that", catalog.DescribeKey(j.current.Parent.Key))
+	if !parser.hasCollectionRecord && hadValues && j.overwrites {
+		return newInputError("the export has no record, so the import would only delete parent %v; use DeleteParent for that", catalog.DescribeKey(j.Parent.Key))
 	}
 	if err := j.advanceClocks(ctx, parser.maxEventTimestamp); err != nil {
 		return err
 	}
-	return deleteStored(j.current.Keys.End)
+	return deleteStored(j.Keys.End)
 }
 
-func (j *ParentImport) checkHeader(header *ParentHeader) error {
-	p := j.current.Parent
+func (j *parentImport) checkHeader(header *ParentHeader) error {
+	p := j.Parent
 	if header.Group != p.GroupName || !slices.Equal(header.ParentTypes, p.Types) {
 		return newInputError("the export is of group %q with parent types %v, expected %q and %v", header.Group, header.ParentTypes, p.GroupName, p.Types)
 	}
 	key, err := tupletext.ParseJSON(header.Parent, header.ParentTypes)
-	if err == nil && key != p.Key && len(j.writer.tables) == 0 {
+	if err == nil && key != p.Key && len(j.declared) == 0 {
 		return fmt.Errorf("%w: the export is of another parent, %v, expected %v; to copy it, pass the declarations of its tables in the option Tables",
 			catalog.ErrSchemaMismatch, catalog.DescribeKey(key), catalog.DescribeKey(p.Key))
 	}
@@ -160,12 +169,12 @@ func (j *ParentImport) checkHeader(header *ParentHeader) error {
 }
 
 // scanStoredValues passes the values in keys, except manifests, to yield.
-func (j *ParentImport) scanStoredValues(ctx context.Context, keys keyrange.Set, yield func(tree.Entry) bool) (err error) {
+func (j *parentImport) scanStoredValues(ctx context.Context, keys keyrange.Set, yield func(tree.Entry) bool) (err error) {
 	for hasMore := true; len(keys) > 0 && hasMore && err == nil; keys = keys[1:] {
 		err = catalog.ConsumeEntries(func(visit func(tree.Entry) bool) error {
-			return j.current.Engine.GetReader().ScanEntries(ctx, read.Scan{Keys: keys[0]}, j.current.ScanOptions, visit)
+			return j.Engine.GetReader().ScanEntries(ctx, read.Scan{Keys: keys[0]}, j.ScanOptions, visit)
 		}, func(entry tree.Entry) (bool, error) {
-			isManifest, err := j.current.Finder.IsManifestKey(entry.Key)
+			isManifest, err := j.Finder.IsManifestKey(entry.Key)
 			hasMore = err == nil && (isManifest || yield(entry))
 			return hasMore, err
 		})
@@ -174,12 +183,12 @@ func (j *ParentImport) scanStoredValues(ctx context.Context, keys keyrange.Set, 
 }
 
 // advanceClocks makes later appends follow the imported events. As a read does, it refuses a timestamp in the future.
-func (j *ParentImport) advanceClocks(ctx context.Context, maxEventTimestamp uint64) error {
-	if maxEventTimestamp <= j.current.ScanOptions.AsOf.Timestamp {
+func (j *parentImport) advanceClocks(ctx context.Context, maxEventTimestamp uint64) error {
+	if maxEventTimestamp <= j.ScanOptions.AsOf.Timestamp {
 		return nil
 	}
-	logs, options := j.current.Parent.GetLogKeys(), read.Options{AsOf: read.NewSnapshot(maxEventTimestamp)}
-	err := j.current.Engine.GetReader().ScanEntries(ctx, read.Scan{Keys: logs}, options, func(tree.Entry) bool { return true })
+	logs, options := j.Parent.GetLogKeys(), read.Options{AsOf: read.NewSnapshot(maxEventTimestamp)}
+	err := j.Engine.GetReader().ScanEntries(ctx, read.Scan{Keys: logs}, options, func(tree.Entry) bool { return true })
 	if err != nil {
 		return fmt.Errorf("order the logs after the last exported event: %w", err)
 	}

@@ -41,8 +41,6 @@ type ParentParser struct {
 	maxEventTimestamp   uint64
 }
 
-var errInputChanged = transfer.ErrInputChanged
-
 func newInputError(format string, arguments ...any) error {
 	return fmt.Errorf("%w: %s", ledger.ErrInvalidArgument, fmt.Sprintf(format, arguments...))
 }

@@ -2,19 +2,18 @@ package tenant
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"slices"
-	"sync/atomic"
 
 	"github.com/nuvola-fleet/ledger"
 	"github.com/nuvola-fleet/ledger/internal/base/background"
 	"github.com/nuvola-fleet/ledger/internal/catalog"
-	"github.com/nuvola-fleet/ledger/internal/engine"
-	"github.com/nuvola-fleet/ledger/internal/engine/removal"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
 	"github.com/nuvola-fleet/ledger/internal/format/tree"
+	"github.com/nuvola-fleet/ledger/internal/jobs"
 	"github.com/nuvola-fleet/ledger/internal/jobs/recordremoval"
 	"github.com/nuvola-fleet/ledger/internal/read"
 	"github.com/nuvola-fleet/ledger/table/tabletype"
@@ -22,97 +21,91 @@ import (
 
 // RestoreSettings is table.RestoreOptions with untyped declarations.
 type RestoreSettings struct {
+	JobID   string
 	Exclude []string
 	Tables  []*catalog.TableDeclaration
 	DryRun  bool
 }
 
-// ParentRestore compares an earlier state of a parent with that at currentTimestamp.
-type ParentRestore struct {
-	*ParentSnapshot
-	Claim            *recordremoval.ParentClaim
+// parentRestore compares the state of a parent in the snapshot of its writer with that at currentTimestamp.
+type parentRestore struct {
+	*ParentWriter
 	selected         keyrange.Set
 	currentTimestamp uint64
-	ErasedCount      int64
-	// isUndo restricts the restore to the versions of claim. hasSkippedChange then means that another call has replaced one of those.
-	isUndo           bool
-	hasSkippedChange atomic.Bool
+	// erasedCount is that of the last pass of visitChanges.
+	erasedCount int64
 }
 
-func (j *ParentRestore) RestoreState(ctx context.Context, db *ledger.DB, timestamp uint64, options RestoreSettings) (report tabletype.ChangeReport, err error) {
-	if j.currentTimestamp, err = loadCheckTimestamp(ctx, j.Claim); err != nil {
+// RestoreParent runs the job that gives r its state at timestamp.
+func RestoreParent(ctx context.Context, db *ledger.DB, r *recordremoval.RecordRange, timestamp uint64, settings RestoreSettings) (report tabletype.ChangeReport, err error) {
+	parameters := jobParameters{Timestamp: timestamp, Excluded: slices.Sorted(slices.Values(settings.Exclude))}
+	newPlan := func(ctx context.Context, currentTimestamp uint64) (plan changePlan, err error) {
+		plan, report, err = planRestore(ctx, db, r, parameters, settings.Tables, currentTimestamp)
+		return plan, err
+	}
+	if !settings.DryRun {
+		return runJob(ctx, r, jobs.Request{ID: settings.JobID, Kind: jobs.KindRestoreParent}, parameters, newPlan)
+	}
+	currentTimestamp, err := getCurrentTimestamp(ctx, r)
+	if err != nil {
 		return report, err
 	}
-	if j.ParentSnapshot, err = openParentSnapshot(ctx, j.Claim.RecordRange, timestamp); err != nil {
-		return report, err
+	plan, err := newPlan(ctx, currentTimestamp)
+	plan.Close(ctx)
+	return report, err
+}
+
+// resumeRestore is a jobs.Runner. It has no declarations, so it takes all index values from the history.
+func resumeRestore(ctx context.Context, job *jobs.Job) (json.RawMessage, error) {
+	r, parameters, err := decodeParameters(job)
+	if err != nil {
+		return nil, err
 	}
-	defer j.protection.Release(ctx)
-	if j.selected, err = j.selectCollections(ctx, db, options.Exclude, false); err != nil {
-		return report, err
+	return commitPlan(ctx, job, func(ctx context.Context, cutoff uint64) (changePlan, error) {
+		plan, _, err := planRestore(ctx, nil, r, parameters, nil, cutoff)
+		return plan, err
+	})
+}
+
+// planRestore is a planner that also counts the changes. It passes db to selectCollections.
+func planRestore(ctx context.Context, db *ledger.DB, r *recordremoval.RecordRange, parameters jobParameters, tables []*catalog.TableDeclaration, currentTimestamp uint64) (plan changePlan, report tabletype.ChangeReport, err error) {
+	snapshot, err := openParentSnapshot(ctx, r, parameters.Timestamp)
+	if err != nil {
+		return plan, report, err
+	}
+	j := &parentRestore{ParentWriter: NewParentWriter(snapshot, tables), currentTimestamp: currentTimestamp}
+	plan = changePlan{j.ParentWriter, j.commitRestore}
+	if j.selected, err = j.selectCollections(ctx, db, parameters.Excluded, false); err != nil {
+		return plan, report, err
 	}
 	j.selected = j.omitDroppingTables(j.selected)
 	if err := j.protection.CheckEarlierTrims(ctx, j.selected); err != nil {
-		return report, err
+		return plan, report, err
 	}
 	if err := j.requireValue(ctx, j.selected, "restore"); err != nil {
-		return report, err
+		return plan, report, err
 	}
-	writer := j.newWriter(options.Tables, j.checkStoredValues)
-	j.declared = writer.declared
-	checked, err := writer.CheckChanges(ctx, j.visitChanges)
-	if err != nil || options.DryRun {
-		return checked.ChangeReport, err
-	}
-	if err := j.checkRepetition(ctx, checked, j.currentTimestamp); err != nil {
-		return report, err
-	}
-	if err := j.Claim.AcquireClaim(ctx, j.currentTimestamp); err != nil {
-		return report, err
-	}
+	report, err = j.CheckChanges(ctx, j.visitChanges)
+	report.ErasedCount = j.erasedCount
+	return plan, report, err
+}
+
+func (j *parentRestore) commitRestore(ctx context.Context) (report tabletype.ChangeReport, err error) {
 	// These come first, so that no call finds its effects restored and its record absent.
 	if err := j.restoreIdempotencyRecords(ctx); err != nil {
 		return report, err
 	}
-	if report, err = writer.commitOrUndoChanges(ctx, j.visitChanges, j.selected, j.currentTimestamp); err != nil {
+	if report, err = j.commitChanges(ctx, j.visitChanges); err != nil {
 		return report, err
 	}
+	report.ErasedCount = j.erasedCount
 	return report, j.restoreGaps(ctx)
 }
 
-const erasureKey = removal.ErasureKey
-
-// newWriter returns a writer whose transactions fail if an erasure of one of their values has returned, or returns
-// before the commit. checkValues returns read.ErrVersionErased for a batch with an erased value.
-func (j *ParentRestore) newWriter(tables []*catalog.TableDeclaration, checkValues func(context.Context, []tableChange) error) *ParentWriter {
-	writer := NewParentWriter(j.ParentSnapshot, j.Claim, tables)
-	writer.validateBatch = func(run *engine.Run, batch []tableChange) error {
-		if _, err := run.Transaction.GetStoredEntries(run.Context, erasureKey); err != nil {
-			return err
-		}
-		err := checkValues(run.Context, batch)
-		if errors.Is(err, read.ErrVersionErased) {
-			return fmt.Errorf("a value was erased during the restore; repeat the restore, which then skips it: %w", err)
-		}
-		return err
-	}
-	return writer
-}
-
-func (j *ParentRestore) checkStoredValues(ctx context.Context, batch []tableChange) error {
-	_, err := j.Engine.GetReader().NewSnapshotSession(j.ScanOptions.AsOf, nil).GetEntries(ctx, listChangedKeys(batch)...)
-	return err
-}
-
-// skipChange is the ParentWriter.resolveConflict of an undo.
-func (j *ParentRestore) skipChange(_, _ *tree.Entry) (isWritten bool, err error) {
-	j.hasSkippedChange.Store(true)
-	return false, nil
-}
-
 // visitChanges is a changeSource.
-func (j *ParentRestore) visitChanges(ctx context.Context, visit func(ParentRecord) error) error {
+func (j *parentRestore) visitChanges(ctx context.Context, visit func(ParentRecord) error) error {
 	timestamp := j.ScanOptions.AsOf.Timestamp
-	j.ErasedCount = 0
+	j.erasedCount = 0
 	for _, keys := range j.selected {
 		var page []tree.Entry
 		var gaps []head.HistoryFloor
@@ -122,13 +115,10 @@ func (j *ParentRestore) visitChanges(ctx context.Context, visit func(ParentRecor
 			return err
 		}, func(version tree.Entry) (_ bool, err error) {
 			// addIndexValues reports the error.
-			if isManifest, _ := j.Finder.IsManifestKey(version.Key); isManifest || j.Parent.GetFencingKeys().ContainsKey(version.Key) {
+			if isManifest, _ := j.Finder.IsManifestKey(version.Key); isManifest || j.Parent.GetGenerationKeys().ContainsKey(version.Key) {
 				return true, nil
 			}
 			if last := len(page) - 1; last >= 0 && page[last].Key == version.Key {
-				if j.isUndo && j.Claim.IsOwnVersion(&page[last]) && !j.Claim.IsOwnVersion(&version) {
-					j.hasSkippedChange.Store(true)
-				}
 				version.Flags |= page[last].Flags & head.FlagExpired
 				page = page[:last]
 			} else if len(page) >= pageSize || byteCount >= catalog.TargetPageBytes {
@@ -154,9 +144,9 @@ func (j *ParentRestore) visitChanges(ctx context.Context, visit func(ParentRecor
 
 // comparePage passes the earlier states that differ from the current versions to visit. It returns the size of the next page.
 // A current version has head.FlagExpired if its key has expired at any time since the snapshot.
-func (j *ParentRestore) comparePage(ctx context.Context, current []tree.Entry, visit func(ParentRecord) error) (int, error) {
+func (j *parentRestore) comparePage(ctx context.Context, current []tree.Entry, visit func(ParentRecord) error) (int, error) {
 	current = slices.DeleteFunc(current, func(version tree.Entry) bool {
-		return version.IsTombstone() && version.Flags&head.FlagExpired != 0 || j.isUndo && !j.Claim.IsOwnVersion(&version)
+		return version.IsTombstone() && version.Flags&head.FlagExpired != 0
 	})
 	if len(current) == 0 {
 		return catalog.MinPageSize, nil
@@ -177,11 +167,10 @@ func (j *ParentRestore) comparePage(ctx context.Context, current []tree.Entry, v
 		case current[index].Flags&head.FlagExpired != 0 && !version.IsTombstone():
 			// The earlier value is the expired one, or older still.
 		case version.Flags&head.FlagErased != 0:
-			j.ErasedCount++
+			j.erasedCount++
 		case !recordremoval.HasSameValue(&version, &current[index]):
 			var record ParentRecord
 			if record, err = j.addIndexValues(ctx, version, manifests[index]); err == nil {
-				record.replacedTimestamp = getValueTimestamp(&current[index])
 				err = visit(record)
 			}
 		}

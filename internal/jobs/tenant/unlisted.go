@@ -80,7 +80,9 @@ func (s *ParentSnapshot) mayHaveLostEntries(ctx context.Context, index *catalog.
 		return view, nil
 	})
 	if err == nil && hasFloor.Load() {
-		result, err = s.HasVersionAfter(ctx, s.Parent.GetCollectionKeys(catalog.TableTag, index.Table.Name), timestamp, func(*tree.Entry) bool { return true })
+		var versions []tree.Entry
+		versions, _, err = listVersionsAfter(ctx, s.RecordRange, s.Parent.GetCollectionKeys(catalog.TableTag, index.Table.Name), timestamp, 1, func(*tree.Entry) bool { return true })
+		result = len(versions) > 0
 	}
 	if err != nil {
 		return false, err

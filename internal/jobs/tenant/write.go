@@ -3,7 +3,6 @@ package tenant
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"maps"
 	"math"
@@ -11,11 +10,9 @@ import (
 	"strings"
 	"sync"
 
-	"github.com/nuvola-fleet/ledger"
 	"github.com/nuvola-fleet/ledger/internal/catalog"
-	"github.com/nuvola-fleet/ledger/internal/engine"
 	"github.com/nuvola-fleet/ledger/internal/format/tree"
-	"github.com/nuvola-fleet/ledger/internal/indexing"
+	"github.com/nuvola-fleet/ledger/internal/jobs"
 	"github.com/nuvola-fleet/ledger/internal/jobs/recordremoval"
 	"github.com/nuvola-fleet/ledger/internal/jobs/schema"
 	"github.com/nuvola-fleet/ledger/internal/transfer"
@@ -31,40 +28,41 @@ type changeGroup = []ParentRecord
 
 // ParentWriter applies changes to a parent through the ordinary maintenance of indexes.
 type ParentWriter struct {
-	*recordremoval.RecordRange
-	claim *recordremoval.ParentClaim
+	*ParentSnapshot
 	// Catalog also has newTables, which are registered once the changes are checked.
 	Catalog   *catalog.Catalog
 	newTables []*catalog.TableDeclaration
-	tables    []*catalog.TableDeclaration
-	declared  map[string]*catalog.TableDeclaration
-	// validateBatch, if set, runs first in each transaction.
-	validateBatch func(*engine.Run, []tableChange) error
-	// resolveConflict decides about a change whose key has the version stored, and not the one that the change was compared with.
-	resolveConflict func(change, stored *tree.Entry) (isWritten bool, err error)
-	// lastCheckedChange is the last change of CheckChanges that is no idempotency record. Without one, its key is empty.
-	lastCheckedChange tree.Entry
-	// replacementSource has the changes that a repetition would make after errInputChanged. Only an import sets it.
-	replacementSource changeSource
+	// job commits the changes. It is nil during their first check.
+	job      *jobs.Job
+	batchLog *jobs.BatchLog
 
 	dependencies dependencyGraph
 	mutex        sync.Mutex
 }
 
-func NewParentWriter(snapshot *ParentSnapshot, claim *recordremoval.ParentClaim, tables []*catalog.TableDeclaration) *ParentWriter {
+// NewParentWriter takes over snapshot.
+func NewParentWriter(snapshot *ParentSnapshot, tables []*catalog.TableDeclaration) *ParentWriter {
 	c := snapshot.Finder.Catalog
+	snapshot.declared = map[string]*catalog.TableDeclaration{}
 	w := &ParentWriter{
-		RecordRange: snapshot.RecordRange, claim: claim, Catalog: &catalog.Catalog{Tables: maps.Clone(c.Tables), LastIndexID: math.MaxInt64}, // No stored index has such an ID.
-		tables: tables, declared: map[string]*catalog.TableDeclaration{}, dependencies: dependencyGraph{nodes: map[string]*dependencyNode{}},
-		resolveConflict: func(change, stored *tree.Entry) (isWritten bool, err error) {
-			return refuseConflict(snapshot.Parent, change, stored)
-		},
+		ParentSnapshot: snapshot, Catalog: &catalog.Catalog{Tables: maps.Clone(c.Tables), LastIndexID: math.MaxInt64}, // No stored index has such an ID.
+		dependencies: dependencyGraph{nodes: map[string]*dependencyNode{}},
 	}
 	for _, table := range tables {
 		w.declared[table.Name] = table
 	}
 	return w
 }
+
+// Close releases the snapshot of w, which may be nil. It may be repeated.
+func (w *ParentWriter) Close(ctx context.Context) {
+	if w != nil && w.protection != nil {
+		w.protection.Release(ctx)
+		w.protection = nil
+	}
+}
+
+func (w *ParentWriter) setJob(job *jobs.Job) { w.job, w.batchLog = job, job.NewBatchLog() }
 
 // addExportedTable makes w create the table of info if the database lacks it.
 func (w *ParentWriter) addExportedTable(info tabletype.CollectionInfo) error {
@@ -85,27 +83,12 @@ func (w *ParentWriter) addExportedTable(info tabletype.CollectionInfo) error {
 	return nil
 }
 
-// checkedChanges counts the changes of a check. idempotencyCount is the part of those that are idempotency records.
-type checkedChanges struct {
-	tabletype.ChangeReport
-	idempotencyCount int64
-}
-
-func (c checkedChanges) getTotalCount() int64 { return c.WrittenCount + c.DeletedCount }
-
 // CheckChanges counts the changes, and checks their index values before any is written.
-func (w *ParentWriter) CheckChanges(ctx context.Context, source changeSource) (report checkedChanges, err error) {
+func (w *ParentWriter) CheckChanges(ctx context.Context, source changeSource) (report tabletype.ChangeReport, err error) {
 	duplicates := &duplicateFinder{indexes: map[string]*catalog.BoundIndex{}}
 	defer duplicates.sorter.Close()
-	err = w.visitBatches(ctx, recordremoval.BatchWidth, &report.ChangeReport, func(ctx context.Context, visit func(changeGroup) error) error {
-		return source(ctx, func(change ParentRecord) error {
-			if w.Parent.GetIdempotencyKeys().ContainsKey(change.Key) {
-				report.idempotencyCount++
-			} else {
-				w.lastCheckedChange = change.Entry
-			}
-			return visit(changeGroup{change})
-		})
+	err = w.visitBatches(ctx, recordremoval.BatchWidth, &report, func(ctx context.Context, visit func(changeGroup) error) error {
+		return source(ctx, func(change ParentRecord) error { return visit(changeGroup{change}) })
 	}, func(ctx context.Context, groups []changeGroup) error { return w.checkBatch(ctx, groups, duplicates) })
 	if err == nil {
 		err = duplicates.requireDistinctEntries(ctx)
@@ -114,7 +97,7 @@ func (w *ParentWriter) CheckChanges(ctx context.Context, source changeSource) (r
 		err = w.dependencies.loadChanges(ctx, source)
 	}
 	if err != nil {
-		return checkedChanges{}, err
+		return tabletype.ChangeReport{}, err
 	}
 	return report, nil
 }
@@ -129,6 +112,14 @@ func (w *ParentWriter) commitChanges(ctx context.Context, source changeSource) (
 			return report, err
 		}
 	}
+	if report, err = w.commitIndependentChanges(ctx, source); err == nil {
+		err = w.visitBatches(ctx, 1, &report, w.dependencies.visitComponents, w.commitBatch)
+	}
+	return report, err
+}
+
+// commitIndependentChanges omits the changes in w.dependencies.
+func (w *ParentWriter) commitIndependentChanges(ctx context.Context, source changeSource) (report tabletype.ChangeReport, err error) {
 	err = w.visitBatches(ctx, recordremoval.BatchWidth, &report, func(ctx context.Context, visit func(changeGroup) error) error {
 		return source(ctx, func(change ParentRecord) error {
 			if w.dependencies.nodes[change.Key] != nil {
@@ -137,9 +128,6 @@ func (w *ParentWriter) commitChanges(ctx context.Context, source changeSource) (
 			return visit(changeGroup{change})
 		})
 	}, w.commitBatch)
-	if err == nil {
-		err = w.visitBatches(ctx, 1, &report, w.dependencies.visitComponents, w.commitBatch)
-	}
 	return report, err
 }
 
@@ -155,14 +143,6 @@ func listChangedKeys(batch []tableChange) []string {
 		keys[position] = change.Key
 	}
 	return keys
-}
-
-// getValueTimestamp returns the timestamp of version, or 0 if that is a deletion, which a read may not find.
-func getValueTimestamp(version *tree.Entry) uint64 {
-	if version.IsTombstone() {
-		return 0
-	}
-	return version.Timestamp
 }
 
 // visitBatches passes batches of the size of those of deleteInBatches to visit, and adds their changes to report.
@@ -307,76 +287,4 @@ func (w *ParentWriter) checkBatch(ctx context.Context, groups []changeGroup, dup
 		}
 	}
 	return nil
-}
-
-// commitBatch halves a transaction that is too large.
-func (w *ParentWriter) commitBatch(ctx context.Context, groups []changeGroup) error {
-	batch, err := w.newBatch(groups)
-	if err != nil {
-		return err
-	}
-	switch err := w.claim.RunFencedTransaction(ctx, func(run *engine.Run) error { return w.writeBatch(indexing.GetRunState(run), batch) }); {
-	case !errors.Is(err, ledger.ErrTooLarge) || len(batch) == 1:
-		return err
-	case len(groups) == 1:
-		return fmt.Errorf("%d records pass unique values to one another in a cycle, which takes one transaction; delete one of them, such as %s, and repeat the call: %w",
-			len(batch), w.Parent.DescribeRecord(batch[0].Key), err)
-	}
-	if err := w.commitBatch(ctx, groups[:len(groups)/2]); err != nil {
-		return err
-	}
-	return w.commitBatch(ctx, groups[len(groups)/2:])
-}
-
-func (w *ParentWriter) writeBatch(state *indexing.RunState, batch []tableChange) error {
-	if w.validateBatch != nil {
-		if err := w.validateBatch(state.Run, batch); err != nil {
-			return err
-		}
-	}
-	// With these reads, an attempt with an unknown outcome cannot commit after its repetition.
-	stored, err := state.Transaction.GetStoredEntries(state.Context, listChangedKeys(batch)...)
-	if err != nil {
-		return err
-	}
-	if err := requireUnerasedRecords(state.Context, w.claim, batch); err != nil {
-		return err
-	}
-	isRecreated, err := findRecreatedKeys(state.Context, w.claim, batch)
-	if err != nil {
-		return err
-	}
-	for position, change := range batch {
-		if recordremoval.HasSameValue(&change.Entry, &stored[position]) {
-			continue
-		}
-		if getValueTimestamp(&stored[position]) != change.replacedTimestamp || isRecreated[change.Key] {
-			isWritten, err := w.resolveConflict(&change.Entry, &stored[position])
-			if err != nil {
-				return err
-			}
-			if !isWritten {
-				continue
-			}
-		}
-		write := transfer.NewWrite(&change.Entry)
-		if change.table == nil {
-			state.Transaction.AddWrite(write)
-		} else {
-			state.AddRecordWrite(change.table.TableDeclaration, write, true)
-			state.ChangesByKey[write.Key].IsCopy = true
-		}
-		if change.origin.Timestamp != 0 {
-			state.Transaction.AddWrite(transfer.NewWrite(&tree.Entry{Key: change.Key + txn.OriginSuffix, Value: txn.EncodeOrigin(change.origin)}))
-		}
-	}
-	return nil
-}
-
-// refuseConflict is the default ParentWriter.resolveConflict. The idempotency record of a commit stays, and replaces that of a failed call.
-func refuseConflict(p *recordremoval.ParentScope, change, stored *tree.Entry) (isWritten bool, err error) {
-	if p.GetIdempotencyKeys().ContainsKey(stored.Key) {
-		return txn.OutranksRecord(change, stored), nil
-	}
-	return false, fmt.Errorf("%w: it has written %s", recordremoval.ErrParentChanged, p.DescribeRecord(stored.Key))
 }

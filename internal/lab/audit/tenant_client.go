@@ -3,7 +3,6 @@ package audit
 import (
 	"bytes"
 	"context"
-	"errors"
 	"sync"
 	"sync/atomic"
 
@@ -75,6 +74,7 @@ func (c *tenantClient) executeTenantRequest(ctx context.Context, db *ledger.DB, 
 	return nil
 }
 
+// callTenantMethod uses the tenant as the job ID, because a round has one tenant and one job.
 func callTenantMethod(ctx context.Context, db *ledger.DB, request *Request, response *Response) (err error) {
 	switch tenant := request.Prefix; request.Kind {
 	case kindWriteTenant:
@@ -95,15 +95,12 @@ func callTenantMethod(ctx context.Context, db *ledger.DB, request *Request, resp
 	case kindImportTenant:
 		var export bytes.Buffer
 		if _, err = tenants.ExportParent(ctx, db, tenant, &export, table.ExportOptions{AsOf: request.AsOf}); err == nil {
-			_, err = tenants.ImportParent(ctx, db, tenant, bytes.NewReader(export.Bytes()), table.ImportOptions{Overwrite: true})
+			_, err = tenants.ImportParent(ctx, db, tenant, bytes.NewReader(export.Bytes()), table.ImportOptions{JobID: tenant, Overwrite: true})
 		}
 	case kindRestoreTenant:
-		_, err = tenants.RestoreParent(ctx, db, tenant, request.AsOf, table.RestoreOptions{})
+		_, err = tenants.RestoreParent(ctx, db, tenant, request.AsOf, table.RestoreOptions{JobID: tenant})
 	default:
-		err = tenants.DeleteParent(ctx, db, tenant, ledger.WithJobID(tenant)) // A round has one tenant and one job.
-	}
-	if errors.Is(err, table.ErrParentChanged) {
-		return errors.Join(err, ledger.ErrRetryable) // A round repeats only the call that is meant to take effect.
+		err = tenants.DeleteParent(ctx, db, tenant, ledger.WithJobID(tenant))
 	}
 	return err
 }

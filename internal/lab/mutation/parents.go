@@ -1,29 +1,38 @@
 package mutation
 
-var ignoreLaterClaim = []Edit{{"internal/jobs/recordremoval/parent_claim.go", `!isAvailable && !c.IsOwnVersion(&newest)`, `!isAvailable && false`}}
+// restartEachCall gives each call of a tenant import or restore its own job.
+var restartEachCall = []Edit{
+	{"internal/jobs/tenant/job.go", `p := r.Parent`, `p := r.Parent; request.ID = fmt.Sprintf("%x", r.Engine.GetResolver().Partitions.NewRequestID())`},
+	{"internal/jobs/tenant/job.go", `err == nil && len(versions)+len(gaps) > 0`, `len(versions)+len(gaps) < 0`},
+}
 
-// ignoreRepetition also removes the checks for a repetition without a claim, which would stop the call too.
-var ignoreRepetition = []Edit{ignoreLaterClaim[0], {"internal/jobs/tenant/repetition.go", `if timestamp <= after {`, `if true {`}}
+// ignoreJobState also lets a batch replace later commits.
+var ignoreJobState = []Edit{
+	{"internal/jobs/jobs.go", `err == nil && record.UpdateTimestamp != j.UpdateTimestamp`, `record.ID == ""`},
+	{"internal/jobs/tenant/commit.go", `if len(keys) == 0 {`, `if true {`},
+	restartEachCall[0], restartEachCall[1],
+}
 
 // parentMutations break the operations on one parent of a group, and incremental exports.
 var parentMutations = []Mutation{
-	{"undo-reverts-other-writers", removalTests, "TestRefusedRestoreAndImportAreUndone", []Edit{
-		{"internal/jobs/tenant/restore.go", `|| j.isUndo && !j.Claim.IsOwnVersion(&version)`, ``},
+	{"parent-operation-ignores-job-id", removalTests, "TestStalledParentOperationKeepsCommitAfterRepetition", restartEachCall},
+	{"simulated-parent-operation-resumes-unfenced", "internal/lab/sim", "TestTenants", ignoreJobState},
+	{"audited-parent-operation-resumes-unfenced", "cmd/ledger", "TestAuditOfMixedFleetHasNoViolation", ignoreJobState},
+	{"parent-operation-ignores-generation", removalTests, "TestErasureOfEmptyParentSupersedesImportDuringItsCheck", restartEachCall[1:]},
+	{"parent-operation-keeps-outdated-check", removalTests, "TestNewJobWritesWhatWasRevertedDuringItsCheck", []Edit{
+		{"internal/jobs/tenant/job.go", `len(versions)+len(gaps) == 0 &&`, `len(versions)+len(gaps) >= 0 &&`},
 	}},
-	{"parent-operation-ignores-later-claim", removalTests, "TestResumedUndoKeepsResultOfRepetition", ignoreLaterClaim},
-	{"simulated-parent-operation-resumes-unfenced", "internal/lab/sim", "TestTenants", ignoreRepetition},
-	{"audited-parent-operation-resumes-unfenced", "cmd/ledger", "TestAuditOfMixedFleetHasNoViolation", ignoreRepetition},
-	{"undo-ignores-unclaimed-repetition", removalTests, "TestResumedUndoKeepsResultOfUnclaimedRepetition", []Edit{
-		{"internal/jobs/tenant/repetition.go", `err == nil && len(unmade) == 0`, `false && len(unmade) == 0`},
+	{"parent-operation-replaces-later-commit", removalTests, "TestParentOperationAndItsCancellationKeepConcurrentCommits", []Edit{
+		{"internal/jobs/tenant/commit.go", `current.Timestamp > replacedTimestamp`, `false`},
 	}},
-	{"undo-ignores-history-gap", removalTests, "TestResumedUndoKeepsUnclaimedRepetitionAfterErasureOfStream", []Edit{
-		{"internal/jobs/tenant/repetition.go", `isMade[change.Key] || head`, `isMade[change.Key] || false && head`},
+	{"parent-operation-ignores-later-deletion", removalTests, "TestRepetitionKeepsDeletionOfKeyThatWasAbsentAtItsStart", []Edit{
+		{"internal/jobs/tenant/commit.go", `current.IsTombstone() || `, ``},
 	}},
-	{"parent-operation-keeps-outdated-check", removalTests, "TestRepetitionWritesWhatWasUndoneDuringItsCheck", []Edit{
-		{"internal/jobs/recordremoval/parent_claim.go", `err == nil && isOutdated`, `false && isOutdated`},
+	{"parent-operation-logs-no-batch", removalTests, "TestCancellationAtEachStepRevertsParent", []Edit{
+		{"internal/jobs/tenant/commit.go", `if hasWrite {`, `if false && hasWrite {`},
 	}},
-	{"parent-operation-replaces-later-commit", removalTests, "TestParentOperationAndItsUndoKeepConcurrentCommits", []Edit{
-		{"internal/jobs/tenant/write.go", `getValueTimestamp(&stored[position]) != change.replacedTimestamp`, `false`},
+	{"cancellation-replaces-concurrent-commit", removalTests, "TestCancellationKeepsCommitThatFollowsItsScan", []Edit{
+		{"internal/jobs/tenant/commit.go", `return isUnchanged, nil`, `return true, nil`},
 	}},
 	{"import-commits-events-in-parallel", removalTests, "TestInterruptedAndRepeatedImportCommitsStreamInOrder", []Edit{
 		{"internal/jobs/tenant/write.go", `strings.HasPrefix((*group)[0].Key, logPrefix)`, `logPrefix == ""`},
@@ -32,13 +41,13 @@ var parentMutations = []Mutation{
 		{"internal/transfer/batch.go", `previousResult != nil &&`, `false &&`},
 	}},
 	{"restore-is-not-protected", removalTests, "TestRetentionWaitsForRestore", []Edit{
-		{"internal/jobs/tenant/restore.go", `defer j.protection.Release(ctx)`, `j.protection.Release(ctx)`},
+		{"internal/jobs/tenant/restore.go", `plan = changePlan{j.ParentWriter, j.commitRestore}`, `j.protection.Release(ctx); plan = changePlan{j.ParentWriter, j.commitRestore}`},
 	}},
 	{"restore-omits-idempotency-records", removalTests, "TestRestoreOfDeletedParentRestoresIdempotencyRecords", []Edit{
 		{"internal/jobs/tenant/idempotency.go", `err != nil || !hasDeletion`, `true`},
 	}},
 	{"restore-passes-erasure", removalTests, "TestRestoreWritesNoValueErasedDuringItsClosure", []Edit{
-		{"internal/jobs/tenant/restore.go", `run.Context, erasureKey)`, `run.Context)`},
+		{"internal/jobs/overlap.go", `earlier.State != StateInterrupted`, `false`},
 	}},
 	{"restore-ignores-history-gap", removalTests, "TestRestoreKeepsHistoryUniquenessAndErasures", []Edit{
 		{"internal/jobs/tenant/restore.go", `len(gaps) > 0`, `len(gaps) < 0`},

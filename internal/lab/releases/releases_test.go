@@ -15,6 +15,7 @@ import (
 	"github.com/nuvola-fleet/ledger"
 	"github.com/nuvola-fleet/ledger/admin"
 	"github.com/nuvola-fleet/ledger/internal/format/codec"
+	"github.com/nuvola-fleet/ledger/internal/lab/jobtest"
 	_ "github.com/nuvola-fleet/ledger/internal/lab/racetest"
 	"github.com/nuvola-fleet/ledger/objectstore"
 	"github.com/nuvola-fleet/ledger/objectstore/memstore"
@@ -205,7 +206,7 @@ func TestIncrementImports(t *testing.T) {
 func TestTenantExportImports(t *testing.T) {
 	runOnFixtures(t, "0.2", func(f *fixture) {
 		db := f.openDatabase(memstore.NewStore())
-		_, err := orgs.ImportParent(f.Context(), db, "acme", strings.NewReader(f.TenantExport), table.ImportOptions{Tables: []table.Declaration{members}})
+		_, err := orgs.ImportParent(f.Context(), db, "acme", strings.NewReader(f.TenantExport), table.ImportOptions{JobID: jobtest.NewID(), Tables: []table.Declaration{members}})
 		f.requireNoError(err)
 		if f.version >= "0.3" { // Earlier tenant exports have no idempotency records.
 			f.requireReplays(db, 6)

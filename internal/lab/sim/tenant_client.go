@@ -11,14 +11,13 @@ import (
 	"slices"
 	"strings"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/nuvola-fleet/ledger"
+	"github.com/nuvola-fleet/ledger/admin"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/lab/checker"
 	"github.com/nuvola-fleet/ledger/internal/lab/sim/workload"
-	"github.com/nuvola-fleet/ledger/internal/policy"
 	"github.com/nuvola-fleet/ledger/objectstore"
 	"github.com/nuvola-fleet/ledger/table"
 )
@@ -49,8 +48,6 @@ type tenantClient struct {
 	values       map[int][]string
 	erasedValues []string
 	hasFailed    bool
-	// unfinishedCallCount counts the calls that are running, or have failed and may have left a request in flight.
-	unfinishedCallCount atomic.Int64
 	// resumeCall is set while a call is stalled.
 	resumeCall func()
 }
@@ -134,23 +131,11 @@ func (c *tenantClient) tryCall(name string, call func(context.Context, *ledger.D
 	}
 	_ = tenantSessions.DeclareRetention(p.db, ledger.Retention{MaxAge: sessionMaxAge}) // It fails if the process has the policy, or its store reports no time.
 	c.traceEvent("%v begins %s of tenant %s", p, name, c.name)
-	mayBeRefused := c.unfinishedCallCount.Add(1) > 1 || c.faults.maxClockOffset > 0 || c.storeClockOffset != 0
-	startedAt := time.Now()
 	if err = call(p.lifetime, p.db); err == nil {
-		c.unfinishedCallCount.Add(-1)
 		c.countEvent(name)
 	}
 	c.traceEvent("%v ends %s of tenant %s: %v", p, name, c.name, err)
-	// Without the store's time, a slow call cannot tell an earlier removal from its repetition. It leaves no request, so it excuses no later refusal.
-	if !mayBeRefused && isSuperseded(err) && !c.faults.reportsTime && time.Since(startedAt) > policy.RemovalStartTimeout && c.unfinishedCallCount.CompareAndSwap(1, 0) {
-		c.countEvent("refused_after_slow_start")
-		return true, err
-	}
-	return p.lifetime.Err() != nil || errors.Is(err, ledger.ErrRetryable) || errors.Is(err, ledger.ErrUnknownOutcome) || mayBeRefused && isSuperseded(err), err
-}
-
-func isSuperseded(err error) bool {
-	return errors.Is(err, table.ErrParentChanged) || errors.Is(err, ledger.ErrConcurrentWrite)
+	return p.lifetime.Err() != nil || errors.Is(err, ledger.ErrRetryable) || errors.Is(err, ledger.ErrUnknownOutcome), err
 }
 
 func (c *tenantClient) drawJobID() string { return fmt.Sprintf("job-%x", c.random.Uint64()) }
@@ -296,8 +281,8 @@ func (c *tenantClient) restoreParent() {
 			expected[number] = c.members[number]
 		}
 	}
-	c.replaceMembers("restore", expected, func(ctx context.Context, db *ledger.DB) error {
-		_, err := tenants.RestoreParent(ctx, db, c.name, snapshot.timestamp, table.RestoreOptions{Exclude: withoutSessions})
+	c.replaceMembers("restore", expected, func(ctx context.Context, db *ledger.DB, jobID string) error {
+		_, err := tenants.RestoreParent(ctx, db, c.name, snapshot.timestamp, table.RestoreOptions{JobID: jobID, Exclude: withoutSessions})
 		if len(snapshot.members) == 0 && errors.Is(err, ledger.ErrNotFound) {
 			maps.Copy(expected, c.members)
 			return nil
@@ -326,24 +311,37 @@ func (c *tenantClient) importParent() {
 		return err
 	})
 	if len(snapshot.isErased) == 0 && len(snapshot.members) > 0 {
-		c.replaceMembers("import", maps.Clone(snapshot.members), func(ctx context.Context, db *ledger.DB) error {
-			_, err := tenants.ImportParent(ctx, db, c.name, bytes.NewReader(export.Bytes()), table.ImportOptions{Overwrite: true})
+		c.replaceMembers("import", maps.Clone(snapshot.members), func(ctx context.Context, db *ledger.DB, jobID string) error {
+			_, err := tenants.ImportParent(ctx, db, c.name, bytes.NewReader(export.Bytes()), table.ImportOptions{JobID: jobID, Overwrite: true})
 			return err
 		})
 	}
 }
 
-// replaceMembers runs a restore or an import. If another tenant takes a value meanwhile, some of its transactions may
-// have committed, or may still do so. An erasure then leads back to a known state.
-func (c *tenantClient) replaceMembers(name string, expected memberState, call func(context.Context, *ledger.DB) error) {
+// replaceMembers runs a restore or an import, and cancels it if another tenant has taken one of its values. If that has
+// also taken a value that the cancellation needs, an erasure leads back to a known state.
+func (c *tenantClient) replaceMembers(name string, expected memberState, run func(ctx context.Context, db *ledger.DB, jobID string) error) {
 	c.markPartialStep(expected)
+	jobID := c.drawJobID()
+	call := func(ctx context.Context, db *ledger.DB) error { return run(ctx, db, jobID) }
 	if c.startStalledCall(name, call); c.repeatCall(name, call) {
 		c.members = expected
-	} else {
-		if c.resumeCall != nil {
-			c.resumeCall()
+		return
+	}
+	if c.resumeCall != nil {
+		c.resumeCall()
+	}
+	time.Sleep(time.Minute) // A late request of a failed call may still start the job.
+	isFinished := c.repeatCall("cancel", func(ctx context.Context, db *ledger.DB) error {
+		job, err := admin.CancelJob(ctx, db, jobID)
+		if job.State == admin.JobCompleted {
+			c.members = expected
+		} else if !errors.Is(err, ledger.ErrNotFound) {
+			return err
 		}
-		time.Sleep(time.Minute)
+		return nil
+	})
+	if !isFinished {
 		c.eraseParent()
 	}
 }

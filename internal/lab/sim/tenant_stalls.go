@@ -10,7 +10,7 @@ import (
 	"github.com/nuvola-fleet/ledger/table"
 )
 
-// maxStalledFlipNumber covers the claim of an import or a restore, and its first two transactions.
+// maxStalledFlipNumber covers the start of an import or a restore, and its first two transactions.
 const maxStalledFlipNumber = 3
 
 // callStall suspends the attempts of one call before their commit points, once remainingFlipCount has reached 0.
@@ -43,7 +43,7 @@ func (c *tenantClient) startStalledCall(name string, call func(context.Context, 
 		mayRepeat, err := c.tryCall(name, func(ctx context.Context, db *ledger.DB) error {
 			return call(context.WithValue(ctx, callStallKey{}, stall), db)
 		})
-		if err != nil && !mayRepeat && !isSuperseded(err) && !errors.As(err, new(*table.UniquenessError)) {
+		if err != nil && !mayRepeat && !errors.As(err, new(*table.UniquenessError)) {
 			c.addViolation("stalled %s: %v", name, err)
 		}
 	}()

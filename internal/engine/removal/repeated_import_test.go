@@ -1,11 +1,8 @@
 package removal_test
 
 import (
-	"errors"
 	"fmt"
-	"maps"
 	"regexp"
-	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -17,7 +14,6 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
 	"github.com/nuvola-fleet/ledger/internal/format/tree"
 	"github.com/nuvola-fleet/ledger/internal/lab/jobtest"
-	"github.com/nuvola-fleet/ledger/internal/lab/knownbug"
 	"github.com/nuvola-fleet/ledger/internal/read"
 	"github.com/nuvola-fleet/ledger/internal/transfer"
 	"github.com/nuvola-fleet/ledger/table"
@@ -29,8 +25,7 @@ var laterWrites = map[string]func(*ledger.Tx){
 	"delete": func(tx *ledger.Tx) { members.DeleteRecord(tx, lastProfileKey) },
 }
 
-// The repetition writes the records and no claim, as the second release does.
-func TestStalledParentOperationKeepsCommitAfterUnclaimedRepetition(t *testing.T) {
+func TestStalledParentOperationKeepsCommitAfterRepetition(t *testing.T) {
 	for name, write := range laterWrites {
 		for _, stall := range []string{"start", "check"} {
 			t.Run(name+"/"+stall, func(t *testing.T) {
@@ -38,7 +33,7 @@ func TestStalledParentOperationKeepsCommitAfterUnclaimedRepetition(t *testing.T)
 					var expected string
 					var err error
 					repeatAndWrite := func() {
-						d.putProfiles("old")
+						d.requireError(operation(d.db, nil), nil)
 						d.commitWrites(write)
 						expected = d.exportParent("acme", table.ExportOptions{})
 					}
@@ -50,9 +45,7 @@ func TestStalledParentOperationKeepsCommitAfterUnclaimedRepetition(t *testing.T)
 						err = operation(d.openInstance().DB, declareMembersWithInterruptedCheck(repeatAndWrite))
 					}
 					d.requireParent("acme", expected)
-					if !errors.Is(err, ledger.ErrKeyExists) {
-						d.requireError(err, table.ErrParentChanged)
-					}
+					d.requireError(err, nil)
 				})
 			})
 		}
@@ -73,49 +66,41 @@ func TestOverwritingOperationReplacesCommitDuringItsCheck(t *testing.T) {
 }
 
 // The operation stalls in each of its phases.
-func TestResumedParentOperationKeepsDeletionAfterUnclaimedRepetition(t *testing.T) {
+func TestResumedParentOperationKeepsDeletionAfterRepetition(t *testing.T) {
 	for delay, isInterrupted := 100*time.Millisecond, true; isInterrupted && !t.Failed(); delay += 100 * time.Millisecond {
 		isInterrupted = false
 		runForEachParentOperation(t, func(d *database, operation parentOperation, _ string) {
 			resume, isFinished := d.startAndDisconnect(operation, nil, func() { time.Sleep(delay) })
 			isInterrupted = isInterrupted || !isFinished
-			for id := range profileCount {
-				key, target := memberKey{"acme", id}, member{Email: fmt.Sprint("old", id), Profile: strings.Repeat(".", 1000)}
-				if record, _ := members.LoadRecord(d.t.Context(), d.db, key); record.Value.Email != target.Email {
-					d.putMember(key, target)
-				}
-			}
-			d.commitWrites(func(tx *ledger.Tx) { members.DeleteRecord(tx, lastProfileKey) })
-			if err := resume(); err != nil {
-				d.requireError(err, table.ErrParentChanged)
-			}
+			d.requireError(operation(d.db, nil), nil)
+			d.commitWrites(laterWrites["delete"])
+			d.requireError(resume(), nil)
 			_, err := members.LoadRecord(d.t.Context(), d.db, lastProfileKey)
 			d.requireError(err, ledger.ErrNotFound)
 		})
 	}
 }
 
-// The parent already equals the target, so the repetition by an earlier release stores nothing.
+// The parent already equals the target, so the repetition changes nothing.
 func TestStalledParentOperationKeepsCommitAfterRepetitionWithoutChange(t *testing.T) {
 	for name, write := range laterWrites {
 		t.Run(name, func(t *testing.T) {
 			runForEachParentOperation(t, func(d *database, operation parentOperation, _ string) {
 				d.putProfiles("old")
 				resume := d.startWithClockAhead(0, func(db *ledger.DB) error { return operation(db, nil) })
+				d.requireError(operation(d.db, nil), nil)
 				d.commitWrites(write)
 				expected := d.exportParent("acme", table.ExportOptions{})
 				err := resume()
 				d.requireParent("acme", expected)
-				if !errors.Is(err, ledger.ErrKeyExists) {
-					d.requireError(err, table.ErrParentChanged)
-				}
+				d.requireError(err, nil)
 			})
 		})
 	}
 }
 
-// repeatWithoutClaim writes only the profiles that differ from the target, as an import or restore of an earlier release does.
-func (d *database) repeatWithoutClaim() {
+// putDifferingProfiles writes only the profiles that differ from the target of a parentOperation.
+func (d *database) putDifferingProfiles() {
 	d.commitWrites(func(tx *ledger.Tx) {
 		for id := range profileCount {
 			key, target := memberKey{"acme", id}, member{Email: fmt.Sprint("old", id), Profile: strings.Repeat(".", 1000)}
@@ -126,12 +111,12 @@ func (d *database) repeatWithoutClaim() {
 	})
 }
 
-func TestRefusedParentOperationKeepsResultOfUnclaimedRepetition(t *testing.T) {
+func TestRefusedParentOperationKeepsEqualWritesOfClient(t *testing.T) {
 	runForEachParentOperation(t, func(d *database, operation parentOperation, _ string) {
 		var expected string
 		err := operation(d.openInstance().DB, declareInterruptedMembers(lastOldEmail, func() {
 			time.Sleep(5 * time.Second) // The other batches finish.
-			d.repeatWithoutClaim()
+			d.putDifferingProfiles()
 			d.putMember(lastProfileKey, member{Email: "later"})
 			expected = d.exportParent("acme", table.ExportOptions{})
 		}))
@@ -140,94 +125,7 @@ func TestRefusedParentOperationKeepsResultOfUnclaimedRepetition(t *testing.T) {
 	})
 }
 
-// The pause is at each point from the refusal to the end of the undo.
-func TestResumedUndoKeepsResultOfUnclaimedRepetition(t *testing.T) {
-	for delay, isInterrupted := time.Duration(0), true; isInterrupted && !t.Failed(); delay += 200 * time.Millisecond {
-		isInterrupted = false
-		runForEachParentOperation(t, func(d *database, operation parentOperation, export string) {
-			resume, isFinished := d.startAndPauseAtLastBatch(operation, d.takeLastEmail, delay)
-			isInterrupted = isInterrupted || !isFinished
-			d.releaseLastEmail()
-			d.repeatWithoutClaim()
-			if err := resume(); err != nil && !errors.Is(err, ledger.ErrKeyExists) {
-				d.requireError(err, table.ErrParentChanged)
-			}
-			d.requireParent("acme", export)
-		})
-	}
-}
-
-// The erasures replace the versions of the repetition with stubs.
-func TestResumedUndoKeepsResultOfErasedUnclaimedRepetition(t *testing.T) {
-	for delay, isInterrupted := time.Duration(0), true; isInterrupted && !t.Failed(); delay += 200 * time.Millisecond {
-		isInterrupted = false
-		runForEachParentOperation(t, func(d *database, operation parentOperation, _ string) {
-			resume, isFinished := d.startAndPauseAtLastBatch(operation, d.takeLastEmail, delay)
-			isInterrupted = isInterrupted || !isFinished
-			d.db = d.OpenInstance().DB // Its requests take no time, so no step of the operation times out.
-			d.releaseLastEmail()
-			keys := slices.Collect(maps.Keys(d.findDifferingProfiles()))
-			d.repeatWithoutClaim()
-			if len(keys) > 0 {
-				first := slices.MinFunc(keys, func(first, second memberKey) int { return first.ID - second.ID })
-				d.requireError(members.EraseRecord(d.t.Context(), d.db, first, jobtest.WithNewID()), nil)
-			}
-			expected := d.exportParent("acme", table.ExportOptions{})
-			if err := resume(); err != nil && !errors.Is(err, ledger.ErrKeyExists) && !errors.Is(err, read.ErrVersionErased) {
-				d.requireError(err, table.ErrParentChanged)
-			}
-			d.requireParent("acme", expected)
-		})
-	}
-}
-
-// The repetition selects its writes before the undo and commits them after it, as an import or restore of an earlier release may.
-// The pause is at each point from the refusal to the end of the undo.
-func TestUndoKeepsRecordsOfRunningUnclaimedRepetition(t *testing.T) {
-	bug := knownbug.ExpectFailure(t, "ambiguous-removal-start")
-	for delay, isInterrupted := time.Duration(0), true; isInterrupted && !t.Failed(); delay += 200 * time.Millisecond {
-		isInterrupted = false
-		runForEachParentOperation(t, func(d *database, operation parentOperation, export string) {
-			resume, isFinished := d.startAndPauseAtLastBatch(operation, d.takeLastEmail, delay)
-			isInterrupted = isInterrupted || !isFinished
-			d.releaseLastEmail()
-			changes := d.findDifferingProfiles()
-			err := resume()
-			if err != nil && !errors.Is(err, ledger.ErrKeyExists) {
-				d.requireError(err, table.ErrParentChanged)
-			}
-			d.commitWrites(func(tx *ledger.Tx) {
-				for key, target := range changes {
-					members.PutRecord(tx, key, target)
-				}
-			})
-			if undone := d.findDifferingProfiles(); len(undone) > 0 {
-				bug.Errorf("delay=%v err=%v: %d profiles differ from their target after the repetition, expected 0", delay, err, len(undone))
-			} else {
-				d.requireParent("acme", export)
-			}
-		})
-	}
-}
-
-// findDifferingProfiles returns the target of each profile that differs from it.
-func (d *database) findDifferingProfiles() map[memberKey]member {
-	d.t.Helper()
-	targets := map[memberKey]member{}
-	for id := range profileCount {
-		key, target := memberKey{"acme", id}, member{Email: fmt.Sprint("old", id), Profile: strings.Repeat(".", 1000)}
-		record, err := members.LoadRecord(d.t.Context(), d.db, key)
-		if !errors.Is(err, ledger.ErrNotFound) {
-			d.requireError(err, nil)
-		}
-		if record.Value.Email != target.Email {
-			targets[key] = target
-		}
-	}
-	return targets
-}
-
-// The import stalls before its first read. Its repetition by an earlier release finds the parent equal to the export, and stores nothing.
+// The import stalls before its first read. Its repetition finds the parent equal to the export.
 func TestStalledImportKeepsRemovalAfterRepetitionWithoutChange(t *testing.T) {
 	for name, remove := range map[string]func(*database){
 		"erasure of stream, and put": func(d *database) {
@@ -255,48 +153,46 @@ func TestStalledImportKeepsRemovalAfterRepetitionWithoutChange(t *testing.T) {
 				export := d.exportParent("acme", table.ExportOptions{})
 				call := newImportCall(t, export)
 				resume := d.startWithClockAhead(0, call)
+				d.requireError(call(d.db), nil)
 				remove(d)
-				d.requireRefusedImport(resume, call, export)
+				d.requireReplayedImport(resume, export)
 			})
 		})
 	}
 }
 
-// The repetition by an earlier release stores the only value of the export, and an erasure then removes that version.
-func TestStalledImportKeepsErasureAfterUnclaimedRepetition(t *testing.T) {
+// The repetition stores the only value of the export, and an erasure then removes that version.
+func TestStalledImportKeepsErasureAfterRepetition(t *testing.T) {
 	runInDatabase(t, func(t *testing.T, d *database) {
 		source := d.createOtherDatabase()
 		source.putMember(stalledMember, member{Email: "secret@test"})
 		export := source.exportParent("acme", table.ExportOptions{})
 		call := newImportCall(t, export)
 		resume := d.startWithClockAhead(0, call)
-		d.putMember(stalledMember, member{Email: "secret@test"})
+		d.requireError(call(d.db), nil)
 		d.requireError(recordRemovals["EraseRecord"](t.Context(), d.db), nil)
-		d.requireRefusedImport(resume, call, export)
+		d.requireReplayedImport(resume, export)
 	})
 }
 
 // The import stalls in each of its phases. The erasure of a stream leaves no version of the event that the repetition has stored.
-func TestResumedImportKeepsErasureOfStreamAfterUnclaimedRepetition(t *testing.T) {
+func TestResumedImportKeepsErasureOfStreamAfterRepetition(t *testing.T) {
 	for delay, isInterrupted := time.Duration(0), true; isInterrupted && !t.Failed(); delay += 50 * time.Millisecond {
 		runInDatabase(t, func(t *testing.T, d *database) {
 			source := d.createOtherDatabase()
 			source.commitWrites(func(tx *ledger.Tx) { events.AppendRecord(tx, "acme", "secret@test") })
-			call := newImportCall(t, source.exportParent("acme", table.ExportOptions{}))
+			export := source.exportParent("acme", table.ExportOptions{})
+			call := newImportCall(t, export)
 			resume, isFinished := d.startAndDisconnect(func(db *ledger.DB, _ []table.Declaration) error { return call(db) }, nil, func() { time.Sleep(delay) })
 			isInterrupted = !isFinished
 			time.Sleep(time.Second)
-			event := source.listStoredEntries(keyrange.TableNamespace, "secret@test")[0]
-			d.commitWrites(func(tx *ledger.Tx) { engine.UnwrapHandle(tx).GetTransaction().AddWrite(transfer.NewWrite(&event)) })
+			d.requireError(call(d.db), nil)
 			d.requireError(events.EraseStream(t.Context(), d.db, "acme", jobtest.WithNewID()), nil)
-			// The erasure also makes the snapshot of the import unreadable.
-			if err := resume(); err != nil && !errors.Is(err, ledger.ErrHistoryUnavailable) {
-				d.requireError(err, table.ErrParentChanged)
-			}
+			d.requireError(resume(), nil)
 			if listed, err := events.LoadRange(t.Context(), d.db, table.Query{}); err != nil || len(listed) > 0 {
 				t.Errorf("delay=%v: events=%v err=%v, expected none after the erasure", delay, listed, err)
 			}
-			d.requireError(call(d.db), nil)
+			d.expectReport(1, 0, 0)(d.importParent("acme", export, table.ImportOptions{Overwrite: true}))
 		})
 	}
 }
@@ -326,7 +222,7 @@ func TestResumedImportKeepsErasureWhoseFloorIsJoined(t *testing.T) {
 			}
 		})
 		stalled := d.OpenInstance(func(settings *config.Config) { settings.OperationTimeout = 24 * time.Hour }).DB
-		_, importErr := orgs.ImportParent(t.Context(), stalled, "acme", strings.NewReader(export), table.ImportOptions{Tables: tables})
+		_, importErr := orgs.ImportParent(t.Context(), stalled, "acme", strings.NewReader(export), table.ImportOptions{JobID: jobtest.NewID(), Tables: tables})
 		if listed, err := logs.LoadRange(t.Context(), d.db, table.Query{}); err != nil || len(listed) > 0 {
 			t.Fatalf("events=%v err=%v importErr=%v, expected none after the erasure", listed, err, importErr)
 		}
@@ -343,16 +239,6 @@ func TestResumedImportKeepsErasureWhoseFloorIsJoined(t *testing.T) {
 func TestResumedImportKeepsErasureOfIdempotencyRecord(t *testing.T) {
 	checkRemovalOfImportedCall(t, func(d *database, options []ledger.TransactionOption, _ func()) {
 		d.requireError(d.db.EraseIdempotencyRecord(d.t.Context(), append(options, jobtest.WithNewID())...), nil)
-	})
-}
-
-// An erasure has deleted the record, and has not purged it yet.
-func TestResumedImportKeepsDeletionOfIdempotencyRecord(t *testing.T) {
-	checkRemovalOfImportedCall(t, func(d *database, _ []ledger.TransactionOption, _ func()) {
-		key := d.listStoredEntries(keyrange.TableNamespace+"g", "")[0].Key // In a parent, idempotency records precede the tables.
-		d.commitWrites(func(tx *ledger.Tx) {
-			engine.UnwrapHandle(tx).GetTransaction().AddWrite(head.Write{Operation: head.OperationDelete, Key: key})
-		})
 	})
 }
 
@@ -389,7 +275,7 @@ func checkRemovalOfImportedCall(t *testing.T, removeRecord func(d *database, opt
 			removeRecord(d, options, stalled.DisconnectStore)
 			stalled.ReconnectStore()
 		})
-		_, err := orgs.ImportParent(t.Context(), stalled.DB, "acme", strings.NewReader(source.exportParent("acme", table.ExportOptions{})), table.ImportOptions{Tables: tables})
+		_, err := orgs.ImportParent(t.Context(), stalled.DB, "acme", strings.NewReader(source.exportParent("acme", table.ExportOptions{})), table.ImportOptions{JobID: jobtest.NewID(), Tables: tables})
 		if runCall(d.db).IsReplay {
 			t.Fatalf("IsReplay=true err=%v, expected a new commit after the erasure", err)
 		}
@@ -412,7 +298,7 @@ func TestImportOfIdempotencyRecordSucceedsDuringRetention(t *testing.T) {
 		}
 		expireCalls()
 		stalled := d.OpenInstance(func(settings *config.Config) { settings.OperationTimeout = 24 * time.Hour }).DB
-		options := table.ImportOptions{Tables: declareInterruptedMembers("imported", expireCalls)}
+		options := table.ImportOptions{JobID: "stalled", Tables: declareInterruptedMembers("imported", expireCalls)}
 		_, err := orgs.ImportParent(t.Context(), stalled, "acme", strings.NewReader(source.exportParent("acme", table.ExportOptions{})), options)
 		d.requireError(err, nil)
 		d.requireIntact(1)
@@ -421,18 +307,18 @@ func TestImportOfIdempotencyRecordSucceedsDuringRetention(t *testing.T) {
 
 func newImportCall(t *testing.T, export string) func(*ledger.DB) error {
 	return func(db *ledger.DB) error {
-		_, err := orgs.ImportParent(t.Context(), db, "acme", strings.NewReader(export), table.ImportOptions{Overwrite: true})
+		_, err := orgs.ImportParent(t.Context(), db, "acme", strings.NewReader(export), table.ImportOptions{JobID: "stalled", Overwrite: true})
 		return err
 	}
 }
 
-// requireRefusedImport expects that resume changes nothing, and that call then gives the parent the state of export.
-func (d *database) requireRefusedImport(resume func() error, call func(*ledger.DB) error, export string) {
+// requireReplayedImport expects that resume changes nothing, and that a new job then gives the parent the state of export.
+func (d *database) requireReplayedImport(resume func() error, export string) {
 	d.t.Helper()
 	expected := d.exportParent("acme", table.ExportOptions{})
-	d.requireError(resume(), table.ErrParentChanged)
+	d.requireError(resume(), nil)
 	d.requireParent("acme", expected)
-	d.requireError(call(d.db), nil)
+	d.requireError(getError(d.importParent("acme", export, table.ImportOptions{Overwrite: true})), nil)
 	d.requireParent("acme", export)
 }
 
