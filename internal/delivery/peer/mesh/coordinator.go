@@ -168,10 +168,7 @@ func (r *coordinatorRun) runRound(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, r.getCallTimeout())
 	defer cancel()
 	r.mutex.Lock()
-	for _, waiter := range r.roundWaiters {
-		defer close(waiter)
-	}
-	r.roundWaiters = nil
+	waiterCount := len(r.roundWaiters)
 	r.mutex.Unlock()
 	snapshot, mayBalance := r.takeSnapshot(), time.Since(r.loadedAt) >= policy.BalanceInterval
 	if mayBalance && r.mayPlan(snapshot) {
@@ -182,9 +179,20 @@ func (r *coordinatorRun) runRound(ctx context.Context) error {
 		snapshot, r.loadedAt = r.takeSnapshot(), startedAt
 	}
 	if !r.mayPlan(snapshot) {
-		return nil
+		return nil // In a fleet that has just grown, the next reports restore the quorum.
 	}
+	defer r.releaseWaiters(waiterCount)
 	return r.updateAssignment(ctx, snapshot, mayBalance)
+}
+
+// releaseWaiters ends the first count of roundWaiters.
+func (r *coordinatorRun) releaseWaiters(count int) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for _, waiter := range r.roundWaiters[:count] {
+		close(waiter)
+	}
+	r.roundWaiters = r.roundWaiters[count:]
 }
 
 func (r *coordinatorRun) mayPlan(snapshot *placement.Snapshot) bool {

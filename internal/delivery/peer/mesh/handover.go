@@ -77,7 +77,7 @@ func (c *coordinator) handOverUnits(ctx context.Context) {
 	}
 }
 
-// serveLeave returns after the next round of the coordinator.
+// serveLeave returns after the next round in which the coordinator has a quorum.
 func (c *coordinator) serveLeave(ctx context.Context, d *codec.Decoder) error {
 	id := MemberID(d.GetUint())
 	if err := d.FinishDecoding(); err != nil || !c.isRunning.Load() {

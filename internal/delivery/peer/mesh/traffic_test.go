@@ -105,3 +105,18 @@ func TestClosingOwnerPreparesSuccessorBeforeItsHeadMoves(t *testing.T) {
 		}
 	})
 }
+
+// The new members count against the quorum until their first reports.
+func TestClosingOwnerHandsOverItsHeadWhileFleetGrows(t *testing.T) {
+	runFleet(t, 0, func(t *testing.T, f *testFleet) {
+		members, owners := f.startBusyFleet(3, 1)
+		owner, _ := f.separateMember(owners[0])
+		coordinator, _ := f.separateMember(owner.coordinator.findCoordinator())
+		for f.startInstances(12); coordinator.GetMemberCount() <= 2*len(members); {
+			time.Sleep(time.Millisecond)
+		}
+		if owner.HandOverUnits(t.Context()); owner.listOwners(1)[0] == owner.GetSelf() {
+			t.Errorf("member %d still owns its head", owner.GetSelf())
+		}
+	})
+}
