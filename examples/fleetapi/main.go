@@ -94,6 +94,9 @@ func newServeCommand() *cobra.Command {
 
 func serveRequests(command *cobra.Command, listener net.Listener, db *ledger.DB, authenticator *service.Authenticator) (err error) {
 	ctx := command.Context()
+	if err := service.DeclareExpiries(db); err != nil {
+		return err
+	}
 	handler := service.NewService(ctx, db, authenticator, slog.Default())
 	go buildNewIndexes(ctx, db)
 	server := &http.Server{

@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"net/http"
 	"net/url"
+	"os"
 
 	"github.com/spf13/cobra"
 
@@ -23,7 +24,11 @@ func newWebhookCommand() *cobra.Command {
 				return errors.New("RECEIVER_URL must start with http:// or https:// and a host")
 			}
 			return runWithDatabase(command.Context(), options, func(db *ledger.DB) error {
-				webhook := service.Webhook{DB: db, Name: arguments[0], URL: arguments[1], Transport: http.DefaultTransport, Logger: slog.Default()}
+				hostName, err := os.Hostname()
+				if err := errors.Join(err, service.DeclareWebhookRetention(db)); err != nil {
+					return err
+				}
+				webhook := service.Webhook{DB: db, Name: arguments[0], URL: arguments[1], Holder: hostName, Transport: http.DefaultTransport, Logger: slog.Default()}
 				return webhook.DeliverEvents(command.Context())
 			}, ledger.WithoutCreate())
 		},

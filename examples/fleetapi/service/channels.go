@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"github.com/nuvola-fleet/ledger"
+	"github.com/nuvola-fleet/ledger/table"
+	"github.com/nuvola-fleet/ledger/tuple"
 )
 
 type configResponse struct {
@@ -61,6 +63,19 @@ func (s *Service) rollBackConfig(c *call) (response, error) {
 	})
 }
 
+// deleteChannel deletes the pointer and any count of config versions in one transaction. Their slugs stay taken.
+func (s *Service) deleteChannel(c *call) (response, error) {
+	key := c.getChannelKey()
+	return commitWrite(s, c, http.StatusOK, struct{}{}, auditEvent{Action: "delete_channel", Channel: key.Channel}, func(tx *ledger.Tx) error {
+		if _, err := pointers.GetRecord(tx, key); err != nil {
+			return err
+		}
+		pointers.DeleteRecord(tx, key)
+		configs.DeleteRange(tx, table.Query{Prefix: tuple.Tuple{key}})
+		return nil
+	})
+}
+
 func (s *Service) getVersion(c *call) (response, error) {
 	record, err := configs.LoadRecord(c.Context(), s.db, c.getVersionKey(c.PathValue("version")))
 	if err != nil {
@@ -93,7 +108,7 @@ func (s *Service) listHistory(c *call) (response, error) {
 		if err != nil {
 			return response{}, err
 		}
-		if !record.Exists { // The org was deleted or erased.
+		if !record.Exists { // The channel or the org was deleted or erased.
 			continue
 		}
 		if len(result.Items) == limit {

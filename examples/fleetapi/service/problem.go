@@ -36,6 +36,8 @@ func classifyError(err error) *problemError {
 		subject := "the org ID"
 		if duplicate.Index == membersByEmail.GetName() || duplicate.Index == membersByFoldedEmail.GetName() {
 			subject = "the email"
+		} else if duplicate.Index == invitationsByEmail.GetName() {
+			return &problemError{http.StatusConflict, "the email has an invitation"}
 		} else if duplicate.Table == slugs.GetName() {
 			subject = "the slug"
 		}

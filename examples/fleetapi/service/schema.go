@@ -32,6 +32,7 @@ var (
 	convertsFunction = table.WithFunctionConversion()
 
 	webhookCursors = table.NewTableWithCodec[string]("webhook-cursors", table.BytesCodec[string]{})
+	webhookLeases  = table.NewLeaseTable[string]("webhook-leases")
 )
 
 func normalizeEmail(email string) string { return strings.ToLower(email) }

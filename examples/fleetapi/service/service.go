@@ -48,6 +48,12 @@ func NewService(ctx context.Context, db *ledger.DB, authenticator *Authenticator
 	addRoute("DELETE /v1/orgs/{org}/members/{member}", s.deleteMember, RoleAdmin)
 	addRoute("GET /v1/members/{email}", s.findMember, RoleOperator)
 
+	addRoute("POST /v1/orgs/{org}/invitations", s.createInvitation, RoleAdmin)
+	addRoute("GET /v1/orgs/{org}/invitations", s.listInvitations, RoleAdmin)
+	addRoute("DELETE /v1/orgs/{org}/invitations", s.revokeInvitations, RoleAdmin)
+	addRoute("POST /v1/orgs/{org}/invitations/{member}/accept", s.acceptInvitation, RoleAdmin)
+
+	addRoute("DELETE /v1/orgs/{org}/channels/{channel}", s.deleteChannel, RoleAdmin)
 	addRoute("POST /v1/orgs/{org}/channels/{channel}/publish", s.publishConfig, RoleAdmin)
 	addRoute("POST /v1/orgs/{org}/channels/{channel}/rollback", s.rollBackConfig, RoleAdmin)
 	addRoute("GET /v1/orgs/{org}/channels/{channel}/config", s.pollConfig, RoleAdmin, RoleAgent)

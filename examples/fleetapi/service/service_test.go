@@ -38,6 +38,7 @@ func runWithFixture(t *testing.T, instanceCount int, run func(*testing.T, *fixtu
 		ctx, cancel := context.WithCancel(t.Context())
 		defer cancel()
 		f, database := &fixture{t: t, beginShutdown: cancel}, ledgertest.NewDatabase(t)
+		database.EnableStoreTime()
 		authenticator := newAuthenticator(t, "test")
 		for range instanceCount {
 			instance := database.OpenInstance(ledger.WithOperationTimeout(service.RequestTimeout))

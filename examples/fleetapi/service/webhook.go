@@ -21,13 +21,17 @@ const (
 	webhookTimeout       = 10 * time.Second
 	minWebhookDelay      = time.Second
 	maxWebhookDelay      = time.Minute
+	webhookLeaseDuration = 15 * time.Second
 )
 
 // Webhook posts the audit events of all orgs to URL: at least once, and those of each org in order. It saves its
 // cursor in the database under Name, so any process can continue it. A new Name starts with the next event.
+// Of several processes with one Name, that with the lease posts, and the others wait.
 type Webhook struct {
 	DB        *ledger.DB
 	Name, URL string
+	// Holder names the process in the lease.
+	Holder    string
 	Transport http.RoundTripper
 	Logger    *slog.Logger
 }
@@ -43,7 +47,7 @@ type webhookEvent struct {
 
 // webhookProgress is what a try has achieved, and has not saved.
 type webhookProgress struct {
-	// firstCursor is that of the first batch, which has no changes.
+	// firstCursor is where the name starts while it has no saved cursor.
 	firstCursor string
 	// postedPositions has the accepted events after the saved cursor.
 	postedPositions map[table.Position]bool
@@ -53,7 +57,12 @@ type webhookProgress struct {
 func (w *Webhook) DeliverEvents(ctx context.Context) error {
 	progress := webhookProgress{postedPositions: map[table.Position]bool{}}
 	for delay := minWebhookDelay; ; delay = min(2*delay, maxWebhookDelay) {
-		err := w.followEvents(ctx, &progress, func() { delay = minWebhookDelay })
+		err := w.findFirstCursor(ctx, &progress)
+		if err == nil {
+			err = webhookLeases.RunWithLease(ctx, w.DB, w.Name, w.Holder, webhookLeaseDuration, func(ctx context.Context, lease table.Lease[string]) error {
+				return w.followEvents(ctx, lease, &progress, func() { delay = minWebhookDelay })
+			})
+		}
 		if ctx.Err() != nil {
 			return nil
 		}
@@ -68,19 +77,34 @@ func (w *Webhook) DeliverEvents(ctx context.Context) error {
 	}
 }
 
+// findFirstCursor precedes the wait for the lease, so that a new name misses no event of that time.
+func (w *Webhook) findFirstCursor(ctx context.Context, progress *webhookProgress) error {
+	if progress.firstCursor != "" {
+		return nil
+	}
+	saved, err := webhookCursors.LoadRecord(ctx, w.DB, w.Name)
+	if progress.firstCursor = saved.Value; !errors.Is(err, ledger.ErrNotFound) {
+		return err
+	}
+	for batch, err := range auditLog.FollowChanges(ctx, w.DB, table.Query{}, ledger.FeedOptions{StartsNow: true}) {
+		progress.firstCursor = batch.Cursor
+		return err
+	}
+	return nil
+}
+
 // followEvents continues from the saved cursor and from progress.
-func (w *Webhook) followEvents(ctx context.Context, progress *webhookProgress, reportProgress func()) error {
+func (w *Webhook) followEvents(ctx context.Context, lease table.Lease[string], progress *webhookProgress, reportProgress func()) error {
 	saved, err := webhookCursors.LoadRecord(ctx, w.DB, w.Name)
 	if err != nil && !errors.Is(err, ledger.ErrNotFound) {
 		return err
 	}
 	cursor := saved.Value
-	options := ledger.FeedOptions{Cursor: cmp.Or(cursor, progress.firstCursor), StartsNow: true, AcceptsRemovals: true}
+	options := ledger.FeedOptions{Cursor: cmp.Or(cursor, progress.firstCursor), AcceptsRemovals: true, Name: w.Name}
 	for batch, err := range auditLog.FollowChanges(ctx, w.DB, table.Query{}, options) {
 		if err != nil {
 			return err
 		}
-		progress.firstCursor = cmp.Or(progress.firstCursor, batch.Cursor)
 		for _, gap := range batch.Gaps {
 			w.Logger.WarnContext(ctx, "events may have been removed before their delivery", "name", w.Name, "until", gap.Timestamp.GetTime())
 		}
@@ -96,7 +120,7 @@ func (w *Webhook) followEvents(ctx context.Context, progress *webhookProgress, r
 			reportProgress()
 		}
 		if batch.Cursor != cursor {
-			if err := w.saveCursor(ctx, cursor, batch.Cursor); err != nil {
+			if err := w.saveCursor(ctx, lease, batch.Cursor); err != nil {
 				return err
 			}
 			cursor = batch.Cursor
@@ -120,17 +144,18 @@ func listEvents(changes []table.Record[string, auditEvent]) (events []webhookEve
 	return events
 }
 
-// saveCursor replaces only previous, so that a process which was paused cannot move the cursor back.
-func (w *Webhook) saveCursor(ctx context.Context, previous, next string) error {
+// saveCursor checks lease, so that a process which was paused cannot move the cursor back.
+func (w *Webhook) saveCursor(ctx context.Context, lease table.Lease[string], cursor string) error {
 	_, err := w.DB.RunTransaction(ctx, func(tx *ledger.Tx) error {
-		saved, err := webhookCursors.GetRecords(tx, w.Name)
-		if err == nil && saved[0].Value != previous {
-			return errors.New("another process has advanced the cursor")
-		}
-		webhookCursors.PutRecord(tx, w.Name, next)
-		return err
+		webhookCursors.PutRecord(tx, w.Name, cursor)
+		return webhookLeases.CheckLease(tx, lease)
 	})
 	return err
+}
+
+// DeclareWebhookRetention removes the past renewals of the webhooks' leases after a day.
+func DeclareWebhookRetention(db *ledger.DB) error {
+	return webhookLeases.DeclareHistoryRetention(db, 24*time.Hour)
 }
 
 func (w *Webhook) postEvents(ctx context.Context, events []webhookEvent) error {
