@@ -15,8 +15,9 @@ const maxInvitationLifetime = 30 * 24 * time.Hour
 var (
 	invitations = table.NewTable[memberKey, invitation]("invitations", table.InGroup(orgGroup))
 	// An org invites an address once at a time. The expiry frees it.
-	invitationsByEmail  = table.DeclareUniqueIndex[struct{ Org, Email string }](invitations, "invited-email", table.OnKeyField("Org"), table.OnField("Email", table.FoldCase))
+	_                   = table.DeclareUniqueIndex[struct{ Org, Email string }](invitations, "invited-email", table.OnKeyField("Org"), table.OnField("Email", table.FoldCase))
 	invitationsByExpiry = table.DeclareIndex[time.Time](invitations, "expiry", table.OnField("ExpiresAt"))
+	invitationCounts    = table.DeclareCount[string](invitations, "count", table.OnKeyField("Org"))
 )
 
 type invitation struct {
@@ -56,6 +57,15 @@ func (s *Service) listInvitations(c *call) (response, error) {
 	})
 }
 
+// countInvitations reads one total, whatever the count of records.
+func (s *Service) countInvitations(c *call) (response, error) {
+	count, err := invitationCounts.LoadTotal(c.Context(), s.db, c.org)
+	if err != nil {
+		return response{}, err
+	}
+	return newResponse(http.StatusOK, map[string]int64{"count": count})
+}
+
 // acceptInvitation replaces the invitation with a member of the same ID.
 func (s *Service) acceptInvitation(c *call) (response, error) {
 	body, err := decodeBody[struct {
@@ -80,7 +90,7 @@ func (s *Service) acceptInvitation(c *call) (response, error) {
 	})
 }
 
-// maxRevokedCount keeps the records of one request, with their two index entries each, below ledger.MaxTransactionKeys.
+// maxRevokedCount keeps the records of one request, with their index entries and count, below ledger.MaxTransactionKeys.
 const maxRevokedCount = 1000
 
 // revokeInvitations deletes up to maxRevokedCount invitations of the org.

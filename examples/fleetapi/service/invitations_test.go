@@ -22,6 +22,9 @@ func (f *fixture) requireInvitationCount(token, path string, expected int) {
 	if items := f.expectStatus(http.StatusOK, token, "GET "+path, "").Items; len(items) != expected {
 		f.t.Errorf("invitations=%v, expected %d", items, expected)
 	}
+	if body := f.expectStatus(http.StatusOK, token, "GET "+path+"/count", "").Body.String(); body != fmt.Sprintf("{\"count\":%d}\n", expected) {
+		f.t.Errorf("body=%s, expected the count %d", body, expected)
+	}
 }
 
 func TestInvitationExpiresAndFreesItsAddress(t *testing.T) {

@@ -34,12 +34,13 @@ func classifyError(err error) *problemError {
 	}
 	if duplicate, isDuplicate := errors.AsType[*table.UniquenessError](err); isDuplicate {
 		subject := "the org ID"
-		if duplicate.Index == membersByEmail.GetName() || duplicate.Index == membersByFoldedEmail.GetName() {
+		switch duplicate.Table {
+		case members.GetName():
 			subject = "the email"
-		} else if duplicate.Index == invitationsByEmail.GetName() {
-			return &problemError{http.StatusConflict, "the email has an invitation"}
-		} else if duplicate.Table == slugs.GetName() {
+		case slugs.GetName():
 			subject = "the slug"
+		case invitations.GetName():
+			return &problemError{http.StatusConflict, "the email has an invitation"}
 		}
 		return &problemError{http.StatusConflict, subject + " is taken"}
 	}

@@ -50,6 +50,7 @@ func NewService(ctx context.Context, db *ledger.DB, authenticator *Authenticator
 
 	addRoute("POST /v1/orgs/{org}/invitations", s.createInvitation, RoleAdmin)
 	addRoute("GET /v1/orgs/{org}/invitations", s.listInvitations, RoleAdmin)
+	addRoute("GET /v1/orgs/{org}/invitations/count", s.countInvitations, RoleAdmin)
 	addRoute("DELETE /v1/orgs/{org}/invitations", s.revokeInvitations, RoleAdmin)
 	addRoute("POST /v1/orgs/{org}/invitations/{member}/accept", s.acceptInvitation, RoleAdmin)
 

@@ -30,19 +30,21 @@ func TestManualRunsAsWritten(t *testing.T) {
 		})
 	}
 	runRunbook(t, binaryDirectory)
-	t.Run("fleetapi.md", func(t *testing.T) {
-		t.Parallel()
-		steps := append([]step{{command: startDevCluster(t, binaryDirectory)}}, parseSteps(t, readRepositoryFile(t, "docs/fleetapi.md"))...)
-		runSteps(t, binaryDirectory, append(steps, step{
-			command:        "fleetapi load --orgs 3 --channels 2 --rate 10 --read-factor 0.5 --warm-up 0s --duration 2s | tail -n 1\n",
-			expectedOutput: "Creating ...\nRunning ...\nNo wrong answer. ...\n",
-		}))
-	})
+	for _, modeFlag := range []string{"--peers=false", "--peers"} {
+		t.Run("fleetapi.md "+modeFlag, func(t *testing.T) {
+			t.Parallel()
+			steps := append([]step{{command: startDevCluster(t, binaryDirectory, modeFlag)}}, parseSteps(t, readRepositoryFile(t, "docs/fleetapi.md"))...)
+			runSteps(t, binaryDirectory, append(steps, step{
+				command:        "fleetapi load --orgs 3 --channels 2 --rate 10 --read-factor 0.5 --warm-up 0s --duration 2s | tail -n 1\n",
+				expectedOutput: "Creating ...\nRunning ...\nNo wrong answer. ...\n",
+			}))
+		})
+	}
 }
 
 // startDevCluster returns the line that exports the cluster's variables.
-func startDevCluster(t *testing.T, binaryDirectory string) string {
-	cluster := exec.Command(filepath.Join(binaryDirectory, "fleetapi"), "dev", "--port", "0", "--ledger", filepath.Join(binaryDirectory, "ledger"))
+func startDevCluster(t *testing.T, binaryDirectory, modeFlag string) string {
+	cluster := exec.Command(filepath.Join(binaryDirectory, "fleetapi"), "dev", modeFlag, "--port", "0", "--ledger", filepath.Join(binaryDirectory, "ledger"))
 	cluster.Stderr = t.Output()
 	stdout, err := cluster.StdoutPipe()
 	if err == nil {
