@@ -61,6 +61,23 @@ func (b backupStore) countCompletePasses(ctx context.Context) (int, error) {
 	return b.countResults(ctx, passEndPrefix)
 }
 
+// loadEndedPasses returns their starts. A pass is complete unless the next one continues it.
+func (b backupStore) loadEndedPasses(ctx context.Context) (starts []passStart, isComplete []bool, err error) {
+	passCount, err := b.countCompletePasses(ctx)
+	if err != nil {
+		return nil, nil, err
+	}
+	isComplete = make([]bool, passCount)
+	starts, err = collectParallel(ctx, passCount, func(ctx context.Context, index int) (passStart, error) {
+		end, err := b.getEndTask(index).loadResult(ctx, 0)
+		if isComplete[index] = !end.Continues; err != nil {
+			return passStart{}, err
+		}
+		return b.getStartTask(index).loadResult(ctx, 0)
+	})
+	return starts, isComplete, err
+}
+
 func (b backupStore) countResults(ctx context.Context, prefix string) (resultCount int, err error) {
 	err = b.client.VisitObjects(ctx, prefix, func(object objectstore.ObjectInfo) {
 		if strings.Contains(object.Name, "/results/") {

@@ -35,7 +35,7 @@ func backUpDatabase(t *testing.T, db *ledger.DB, destination objectstore.Store, 
 	return report
 }
 
-var restoreOptions = admin.RestoreOptions{DatabaseOptions: []ledger.Option{useSmallThresholds}}
+var restoreOptions = admin.RestoreOptions{JobID: "restore", DatabaseOptions: []ledger.Option{useSmallThresholds}}
 
 // restoreBackup uses three processes, and requires an intact store without garbage.
 func restoreBackup(t *testing.T, store, source objectstore.Store, options admin.RestoreOptions) *ledger.DB {
@@ -117,12 +117,12 @@ func TestBackupAndRestoreResumeAfterAnyPut(t *testing.T) {
 			if report := backUpDatabase(t, db, backup, false); report.Timestamp < commit.Timestamp {
 				t.Fatalf("putCount=%d report=%+v, expected the commit at %d that preceded the call", putCount, report, commit.Timestamp)
 			}
-			requireSameState(t, restoreBackup(t, memstore.NewStore(), backup, admin.RestoreOptions{}), db, admin.ExportOptions{})
+			requireSameState(t, restoreBackup(t, memstore.NewStore(), backup, admin.RestoreOptions{JobID: "restore"}), db, admin.ExportOptions{})
 		}
 		for putCount, isInterrupted := int64(0), true; isInterrupted; putCount++ {
 			store := memstore.NewStore()
-			isInterrupted = getError(admin.RestoreDatabase(ctx, newFailingConnection(store, putCount), backup, admin.RestoreOptions{})) != nil
-			requireSameState(t, restoreBackup(t, store, backup, admin.RestoreOptions{}), db, admin.ExportOptions{})
+			isInterrupted = getError(admin.RestoreDatabase(ctx, newFailingConnection(store, putCount), backup, admin.RestoreOptions{JobID: "restore"})) != nil
+			requireSameState(t, restoreBackup(t, store, backup, admin.RestoreOptions{JobID: "restore"}), db, admin.ExportOptions{})
 		}
 	})
 }
@@ -144,7 +144,7 @@ func TestResumedBackupPassesErasure(t *testing.T) {
 
 		rotated, err := accounts.LoadRecord(ctx, db, ada)
 		mustSucceed(t, err)
-		options := admin.RestoreOptions{Until: rotated.Timestamp - 1}
+		options := admin.RestoreOptions{JobID: "restore", Until: rotated.Timestamp - 1}
 		if report, err := admin.RestoreDatabase(ctx, memstore.NewStore(), backup, options); !errors.Is(err, ledger.ErrInvalidArgument) {
 			t.Errorf("report=%+v err=%v, expected that the overtaken pass cannot be restored alone", report, err)
 		}

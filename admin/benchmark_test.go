@@ -72,11 +72,11 @@ func BenchmarkOperations(b *testing.B) {
 				return getError(admin.ExportRecords(ctx, openDatabase(b, store), io.Discard, admin.ExportOptions{History: true}))
 			}},
 			{"import, new", restored, func(ctx context.Context) error {
-				return getError(admin.ImportRecords(ctx, restored, bytes.NewReader(export.Bytes()), admin.ImportOptions{}))
+				return getError(admin.ImportRecords(ctx, restored, bytes.NewReader(export.Bytes()), admin.ImportOptions{JobID: "import"}))
 			}},
 			{"import, live", live, func(ctx context.Context) error {
 				openDatabase(b, live)
-				return getError(admin.ImportRecords(ctx, live, bytes.NewReader(export.Bytes()), admin.ImportOptions{}))
+				return getError(admin.ImportRecords(ctx, live, bytes.NewReader(export.Bytes()), admin.ImportOptions{JobID: "import"}))
 			}},
 		} {
 			measure(step.name, step.store, step.operation)

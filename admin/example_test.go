@@ -39,7 +39,7 @@ func ExampleExportRecords() {
 		fmt.Println(err)
 		return
 	}
-	report, err := admin.ImportRecords(ctx, memstore.NewStore(), bytes.NewReader(backup.Bytes()), admin.ImportOptions{})
+	report, err := admin.ImportRecords(ctx, memstore.NewStore(), bytes.NewReader(backup.Bytes()), admin.ImportOptions{JobID: "import"})
 	fmt.Println(report.RecordCount, report.IsBulkLoad, err)
 	// Output: 2 true <nil>
 }
@@ -53,7 +53,7 @@ func ExampleImportRecords() {
 	const records = `{"key":"slug/production","value":"acme"}
 {"key":"org/acme/active","deleted":true}`
 	for range 2 {
-		report, err := admin.ImportRecords(ctx, store, strings.NewReader(records), admin.ImportOptions{Overwrite: true})
+		report, err := admin.ImportRecords(ctx, store, strings.NewReader(records), admin.ImportOptions{JobID: "import", Overwrite: true})
 		fmt.Println(report.RecordCount, report.ResumedCount, err)
 	}
 	// Output:

@@ -4,18 +4,21 @@ import (
 	"cmp"
 	"context"
 	"crypto/sha256"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
 	"strings"
 
 	"github.com/nuvola-fleet/ledger"
+	"github.com/nuvola-fleet/ledger/internal/engine"
 	"github.com/nuvola-fleet/ledger/internal/engine/removal"
 	"github.com/nuvola-fleet/ledger/internal/format/codec"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
 	"github.com/nuvola-fleet/ledger/internal/format/streams"
 	"github.com/nuvola-fleet/ledger/internal/format/tree"
-	"github.com/nuvola-fleet/ledger/internal/partition/bulk"
+	"github.com/nuvola-fleet/ledger/internal/jobs"
+	"github.com/nuvola-fleet/ledger/internal/jobs/load"
 	"github.com/nuvola-fleet/ledger/internal/partition/directory"
 	"github.com/nuvola-fleet/ledger/internal/storeio"
 	"github.com/nuvola-fleet/ledger/internal/transfer"
@@ -27,9 +30,8 @@ var ErrTablesNeedEmptyStore = fmt.Errorf("%w: records of tables need a store wit
 
 // ImportOptions configure [ImportRecords].
 type ImportOptions struct {
-	// ID distinguishes imports of equal records. The same records with the same ID
-	// are applied once, so set a new ID to apply them again.
-	ID string
+	// JobID is required. See ledger.WithJobID.
+	JobID string
 	// Overwrite lets records replace and delete the values that the database already has.
 	// A full export without history deletes nothing, and no input deletes an idempotency record.
 	Overwrite bool
@@ -55,13 +57,13 @@ type ImportReport struct {
 
 // ImportRecords reads JSON Lines such as {"key":"k","value":"v"}, or the output of
 // [ExportRecords], into the database in store. It checks all of input before it writes
-// anything, and its error names a bad line. Calling it again with the same records
-// resumes an interrupted import: each is applied exactly once.
+// anything, and its error names a bad line. Calling it again with the same job ID and records
+// resumes an interrupted import: each is applied exactly once. [CancelJob] or [CancelLoad] reverts it.
 //
 // If store has no database and the records are sorted, as in an export, ImportRecords
 // builds the database directly. That keeps timestamps and transaction IDs, and the
 // database appears atomically at the end. Otherwise it commits batches of records as
-// transactions, with new timestamps, and a later line overwrites an earlier one.
+// transactions, with new timestamps, from a temporary file. A later line overwrites an earlier one.
 // It then refuses records of tables, whose indexes refer to the old timestamps,
 // with [ErrTablesNeedEmptyStore].
 //
@@ -72,6 +74,9 @@ type ImportReport struct {
 // In a database that is built from anything but an export with history, reads below the
 // input's timestamp give ledger.ErrHistoryUnavailable.
 func ImportRecords(ctx context.Context, store objectstore.Store, input io.ReadSeeker, options ImportOptions) (report ImportReport, err error) {
+	if err := jobs.CheckID(options.JobID); err != nil {
+		return report, err
+	}
 	job := &importJob{options: options}
 	err = storeio.UseClient(ctx, store, options.DatabaseOptions, func(client *storeio.Client) error {
 		// This also reports an unusable store before a long input is read.
@@ -87,33 +92,44 @@ func ImportRecords(ctx context.Context, store objectstore.Store, input io.ReadSe
 		if report.RecordCount = job.recordCount; report.RecordCount == 0 {
 			return nil
 		}
-		load := bulk.Load{Client: client, Digest: job.digest}
-		if exists {
-			if report.IsBulkLoad, err = load.HasCreatedDatabase(ctx); report.IsBulkLoad {
-				report.ResumedCount = job.recordCount
-			}
+		request := load.Request{ID: options.JobID, Kind: load.KindLoad, InputDigest: job.digest[:]}
+		switch earlier, err := request.FindJob(ctx, client); {
+		case earlier != nil && earlier.State == jobs.StateCompleted:
+			report.IsBulkLoad, report.ResumedCount = true, job.recordCount
+			return nil
+		case err != nil || exists || !job.isSorted:
 			return err
 		}
-		if report.IsBulkLoad = job.isLoadSorted; !report.IsBulkLoad {
-			return nil
+		report.IsBulkLoad = true
+		if _, err = request.RunJob(ctx, client, job.loadDatabase); errors.Is(err, ledger.ErrKeyExists) {
+			err = fmt.Errorf("%w: a database was created during the import; repeat it to import into that database", ledger.ErrRetryable)
 		}
-		return job.loadDatabase(ctx, load)
+		return err
 	})
-	if err != nil || report.IsBulkLoad || report.RecordCount == 0 {
+	switch {
+	case err != nil || report.IsBulkLoad || report.RecordCount == 0:
 		return report, err
-	}
-	if job.hasTables && !job.isSorted {
+	case job.hasTables && !job.isSorted:
 		return report, fmt.Errorf("%w; record %d of the input is out of that order", ErrTablesNeedEmptyStore, job.sortedCount+1)
-	}
-	if job.hasTables {
+	case job.hasTables:
 		return report, ErrTablesNeedEmptyStore
+	}
+	spool := &importSpool{}
+	defer spool.sorter.Close()
+	if err := job.fillSpool(ctx, spool); err != nil {
+		return report, err
 	}
 	db, err := ledger.OpenDatabase(ctx, store, options.DatabaseOptions...)
 	if err != nil {
 		return report, err
 	}
-	report.ResumedCount, err = job.commitRecords(ctx, db)
+	report.ResumedCount, err = job.commitRecords(ctx, engine.UnwrapHandle(db), spool)
 	return report, cmp.Or(err, db.Close(ctx))
+}
+
+// importResult is the stored result of an import, a load or a restore.
+type importResult struct {
+	RecordCount int64 `json:"record_count"`
 }
 
 // importJob is the input of one ImportRecords call.
@@ -121,55 +137,50 @@ type importJob struct {
 	exportChain
 	options ImportOptions
 
-	// digest identifies the import. It covers the ID and the counted records, so it
-	// does not depend on line endings or spacing.
+	// digest covers the decoded input, so it does not depend on line endings or spacing.
 	digest [sha256.Size]byte
 	// The first sortedCount records are in the order of an export.
-	recordCount, sortedCount        int64
-	isSorted, hasTables, hasAppends bool
-	// isLoadSorted is isSorted for the records of a new database, which include uncounted ones.
-	isLoadSorted bool
-	bounds       historyBounds
+	recordCount, sortedCount int64
+	isSorted, hasTables      bool
+	bounds                   historyBounds
 }
 
-var errInputChanged = errors.New("the input changed during the import")
+var errInputChanged = fmt.Errorf("%w: the input has changed during the import", ledger.ErrInvalidArgument)
 
-// readInput reads the input from the start. It passes the records of a new database to
-// visitLoaded and the counted records to visitCounted, and returns the digest of the latter.
-func (j *importJob) readInput(ctx context.Context, visitLoaded, visitCounted func(tree.Entry) error) (digest [sha256.Size]byte, bounds historyBounds, err error) {
+// readInput reads the input from the start, and passes its records to visit.
+func (j *importJob) readInput(ctx context.Context, visit func(tree.Entry) error) (digest [sha256.Size]byte, bounds historyBounds, err error) {
 	hash := sha256.New()
 	var e codec.Encoder
-	e.PutString(j.options.ID)
-	hashRecord := func(entry tree.Entry) {
-		entry.Flags &^= tree.FlagLegacyInsert | flagDeletesNothing | flagFollowsLegacyValue // An import that an earlier release began has the same digest.
+	bounds, err = j.mergeIncrements(ctx, func(entry tree.Entry) error {
+		if err := ctx.Err(); err != nil || j.options.SkipTables && strings.HasPrefix(entry.Key, keyrange.TableNamespace) {
+			return err
+		}
+		e.Bytes = e.Bytes[:0]
 		tree.PutEntries(&e, []tree.Entry{entry})
 		hash.Write(e.Bytes)
-		e.Bytes = e.Bytes[:0]
+		return visit(entry)
+	})
+	floors := make([]*exportFloor, len(bounds.floors))
+	for index, floor := range bounds.floors {
+		floors[index] = encodeFloor(floor)
 	}
-	skipTables := func(visit func(tree.Entry) error) func(tree.Entry) error {
-		return func(entry tree.Entry) error {
-			if err := ctx.Err(); err != nil || j.options.SkipTables && strings.HasPrefix(entry.Key, keyrange.TableNamespace) {
-				return err
-			}
-			return visit(entry)
-		}
-	}
-	bounds, err = j.mergeIncrements(ctx, skipTables(visitLoaded), skipTables(j.newCountedFilter(hashRecord, visitCounted)))
+	err = cmp.Or(err, json.NewEncoder(hash).Encode(struct {
+		Floors     []*exportFloor
+		Timestamp  uint64
+		Header     *exportHeader
+		SkipTables bool
+	}{floors, bounds.timestamp, bounds.onlyHeader, j.options.SkipTables}))
 	hash.Sum(digest[:0])
 	return digest, bounds, err
 }
 
-// rereadInput is readInput after checkInput.
-func (j *importJob) rereadInput(ctx context.Context, visitLoaded, visitCounted func(tree.Entry) error) error {
-	digest, _, err := j.readInput(ctx, visitLoaded, visitCounted)
+// rereadInput is readInput after checkInput. Nothing that visit receives may take effect unless it succeeds.
+func (j *importJob) rereadInput(ctx context.Context, visit func(tree.Entry) error) error {
+	digest, _, err := j.readInput(ctx, visit)
 	if err == nil && digest != j.digest {
 		err = errInputChanged
 	}
 	return err
-}
-
-func (j *importJob) readCountedRecords(ctx context.Context, visit func(tree.Entry) error) error {
-	return j.rereadInput(ctx, ignoreRecord, visit)
 }
 
 func (j *importJob) checkInput(ctx context.Context, stream io.ReadSeeker) error {
@@ -177,12 +188,12 @@ func (j *importJob) checkInput(ctx context.Context, stream io.ReadSeeker) error 
 	if err != nil {
 		return err
 	}
-	j.base, j.erasedKeys = section{newReader: (&transfer.VerifiedInput{Source: input}).NewReader}, map[removal.KeyDigest]uint64{}
+	j.base, j.erasedKeys = section{newReader: input.NewReader}, map[removal.KeyDigest]uint64{}
 	for index, stream := range j.options.Increments {
 		if input, err = transfer.NewInput(stream); err != nil {
 			return err
 		}
-		increments, err := j.checkIncrements(ctx, fmt.Sprint("increment ", index+1), section{newReader: (&transfer.VerifiedInput{Source: input}).NewReader})
+		increments, err := j.checkIncrements(ctx, fmt.Sprint("increment ", index+1), section{newReader: input.NewReader})
 		if err != nil {
 			return err
 		}
@@ -207,23 +218,25 @@ func (j *importJob) checkInput(ctx context.Context, stream io.ReadSeeker) error 
 
 func (j *importJob) checkRecords(ctx context.Context) (err error) {
 	progress := newProgressCounter(j.options.OnProgress, "records checked", 0)
-	var previousLoaded, previous tree.Entry
-	j.recordCount, j.isSorted, j.isLoadSorted = 0, true, true
-	checkLoaded := func(entry tree.Entry) error {
-		j.isLoadSorted, previousLoaded = j.isLoadSorted && followsInExport(entry, previousLoaded), entry
-		j.hasAppends = j.hasAppends || streams.GetPosition(entry.Key) != ""
-		return nil
-	}
-	j.digest, j.bounds, err = j.readInput(ctx, checkLoaded, func(entry tree.Entry) error {
-		j.isSorted = j.isSorted && followsInExport(entry, previous)
+	var previous tree.Entry
+	j.recordCount, j.isSorted = 0, true
+	j.digest, j.bounds, err = j.readInput(ctx, func(entry tree.Entry) error {
 		j.hasTables = j.hasTables || strings.HasPrefix(entry.Key, keyrange.TableNamespace)
-		if j.recordCount, previous = j.recordCount+1, entry; j.isSorted {
+		if j.isSorted, previous = j.isSorted && followsInExport(entry, previous), entry; isCounted(entry) {
+			j.recordCount++
+			progress.addCount(1)
+		}
+		if j.isSorted {
 			j.sortedCount = j.recordCount
 		}
-		progress.addCount(1)
 		return nil
 	})
 	return err
+}
+
+// isCounted reports whether entry is a record of the input, and does not stand for the gap of a stream.
+func isCounted(entry tree.Entry) bool {
+	return entry.Flags&flagDeletesNothing == 0 || !streams.IsExpiry(&entry)
 }
 
 func followsInExport(entry, previous tree.Entry) bool {

@@ -12,7 +12,6 @@ import (
 
 	"github.com/nuvola-fleet/ledger"
 	"github.com/nuvola-fleet/ledger/admin"
-	"github.com/nuvola-fleet/ledger/internal/lab/knownbug"
 	"github.com/nuvola-fleet/ledger/objectstore/memstore"
 )
 
@@ -42,7 +41,7 @@ func TestLiveImportChangesValuesOnlyWithOverwrite(t *testing.T) {
 		requireConflict(t, db, getError(importText(t.Context(), store, input)))
 		requireError(t, "key a after the refusal", getError(db.GetValue(t.Context(), "a")), ledger.ErrNotFound)
 
-		mustSucceed(t, getError(admin.ImportRecords(t.Context(), store, strings.NewReader(input), admin.ImportOptions{Overwrite: true})))
+		mustSucceed(t, getError(admin.ImportRecords(t.Context(), store, strings.NewReader(input), admin.ImportOptions{JobID: "import", Overwrite: true})))
 		if history := readHistory(t, db, "slug"); len(history) != 1+strings.Count(lines, "\n") {
 			t.Errorf("history=%v, expected a version for each line of %q", history, lines)
 		}
@@ -55,7 +54,7 @@ func TestLiveImportKeepsValueCommittedAfterItsCheck(t *testing.T) {
 			store := memstore.NewStore()
 			db := openDatabase(t, store)
 			claimSlug := sync.OnceFunc(func() { mustPutValue(t, db, "slug", []byte("live")) })
-			_, err := admin.ImportRecords(t.Context(), store, strings.NewReader(input), admin.ImportOptions{OnProgress: func(progress admin.Progress) {
+			_, err := admin.ImportRecords(t.Context(), store, strings.NewReader(input), admin.ImportOptions{JobID: "import", OnProgress: func(progress admin.Progress) {
 				if progress.Unit == "records compared" {
 					claimSlug()
 				}
@@ -92,15 +91,12 @@ func TestLiveImportCommitsNoRecordOfChangedInput(t *testing.T) {
 		store, original := memstore.NewStore(), formatLines(recordCount, "first")
 		db, input := openDatabase(t, store), []byte(original)
 		mustPutValue(t, db, "other", []byte("first"))
-		_, err := admin.ImportRecords(t.Context(), store, bytes.NewReader(input), admin.ImportOptions{OnProgress: func(progress admin.Progress) {
+		_, err := admin.ImportRecords(t.Context(), store, bytes.NewReader(input), admin.ImportOptions{JobID: "import", OnProgress: func(progress admin.Progress) {
 			if progress.Unit == "records compared" && progress.Count == recordCount {
 				copy(input, formatLines(recordCount, "other"))
 			}
 		}})
-		if err == nil {
-			t.Fatal("err=nil, expected an error for the changed input")
-		}
-		mustSucceed(t, importFiles(t.Context(), store, admin.ImportOptions{}, original))
+		mustSucceed(t, err)
 		valueCounts := map[string]int{}
 		for entry, err := range db.ScanEntries(t.Context(), ledger.Query{}) {
 			mustSucceed(t, err)
@@ -135,7 +131,6 @@ func TestLiveImportKeepsValueThatWasCopiedWithItsProgress(t *testing.T) {
 
 func TestImportWritesValuesThatInterruptedCopyLacks(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		bug := knownbug.ExpectFailure(t, "import-trusts-copied-progress")
 		source, destination, input := memstore.NewStore(), memstore.NewStore(), formatLines(4100, "imported")
 		sourceDB, destinationDB := openDatabase(t, source), openDatabase(t, destination)
 		mustPutValue(t, sourceDB, "other", nil)
@@ -152,10 +147,6 @@ func TestImportWritesValuesThatInterruptedCopyLacks(t *testing.T) {
 			t.Fatalf("err=%v, expected the cancellation of the copy", err)
 		}
 		mustSucceed(t, importFiles(t.Context(), destination, admin.ImportOptions{}, input))
-		if _, err := destinationDB.GetValue(t.Context(), "04099"); errors.Is(err, ledger.ErrNotFound) {
-			bug.Errorf("err=%v, expected the last value of the import that has succeeded", err)
-		} else {
-			mustSucceed(t, err)
-		}
+		mustSucceed(t, getError(destinationDB.GetValue(t.Context(), "04099")))
 	})
 }

@@ -40,8 +40,6 @@ type erasureFilter struct {
 	// pending is the last version, which has not been visited. floorTimestamp is that of its key, or 0.
 	pending        tree.Entry
 	floorTimestamp uint64
-	// marksOmitted passes the dropped versions too, with flagOmitted.
-	marksOmitted bool
 }
 
 func (c *exportChain) newErasureFilter(visit func(tree.Entry) error) *erasureFilter {
@@ -68,8 +66,6 @@ func (f *erasureFilter) addVersion(next tree.Entry) (err error) {
 	default:
 		if f.coverDroppedVersion(); isLastVersion {
 			err = f.visit(newRemovedKey(f.pending))
-		} else if f.marksOmitted {
-			err = f.visit(markOmitted(f.pending))
 		}
 	}
 	if f.pending = next; isLastVersion {

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"iter"
 	"maps"
+	"reflect"
 	"slices"
 	"sync"
 
@@ -97,11 +98,7 @@ func requireExportOrder(visit func(tree.Entry) error) func(tree.Entry) error {
 
 // newRemovedKey returns the deletion that replaces version and all others of its key. See isRemovedKey.
 func newRemovedKey(version tree.Entry) tree.Entry {
-	flags := version.Flags & (flagDeletesNothing | flagUncounted)
-	if bulk.IsDeletedLegacyValue(version) {
-		flags &^= flagUncounted // A counted deletion follows it.
-	}
-	return tree.Entry{Key: version.Key, Flags: tree.FlagTombstone | flags}
+	return tree.Entry{Key: version.Key, Flags: tree.FlagTombstone | version.Flags&flagDeletesNothing}
 }
 
 // isRemovedKey reports whether entry is the deletion that stands for a key that an erasure or a retention
@@ -143,27 +140,22 @@ func (c *exportChain) readBase(visit func(tree.Entry) error) (historyBounds, err
 	return bounds, err
 }
 
-// mergeIncrements is readRecords for the base with all increments applied. visitUnfiltered
-// gets the records before erasures and trims are applied to them, and then the zero value.
-func (c *exportChain) mergeIncrements(ctx context.Context, visit, visitUnfiltered func(tree.Entry) error) (bounds historyBounds, err error) {
+// mergeIncrements is readRecords for the base with all increments applied.
+func (c *exportChain) mergeIncrements(ctx context.Context, visit func(tree.Entry) error) (bounds historyBounds, err error) {
 	erasures := c.newErasureFilter(visit)
-	trims := newTrimFilter(c.increments, erasures.addVersion)
-	addVersion := func(version tree.Entry) error {
-		if err := visitUnfiltered(version); err != nil {
-			return err
-		}
-		version.Flags &^= flagUncounted
-		return trims.addVersion(version)
-	}
+	addVersion := newTrimFilter(c.increments, erasures.addVersion).addVersion
 	if len(c.increments) == 0 {
 		bounds, err = c.readBase(addVersion)
 	} else {
 		bounds, err = c.readChain(ctx, addVersion)
 	}
+	if err == nil {
+		err = addVersion(tree.Entry{})
+	}
 	if err != nil {
 		return historyBounds{}, err
 	}
-	err = flushFilters(addVersion, erasures.addVersion)
+	err = erasures.addVersion(tree.Entry{})
 	bounds.floors = bounds.floors.AddFloors(slices.Collect(maps.Keys(erasures.addedFloors))...)
 	return bounds, err
 }
@@ -252,12 +244,15 @@ func checkContinuation(earlier, next *exportHeader) error {
 
 func (i *increment) iterateRecords(wallTime uint64) iter.Seq2[tree.Entry, error] {
 	return func(yield func(tree.Entry, error) bool) {
-		_, err := i.readRecords(wallTime, true, func(entry tree.Entry) error {
+		bounds, err := i.readRecords(wallTime, true, func(entry tree.Entry) error {
 			if !yield(entry, nil) {
 				return errIterationStopped
 			}
 			return nil
 		})
+		if err == nil && (bounds.lineCount != i.bounds.lineCount || !reflect.DeepEqual(bounds.onlyHeader, i.bounds.onlyHeader)) {
+			err = errInputChanged
+		}
 		if err != nil && !errors.Is(err, errIterationStopped) {
 			yield(tree.Entry{}, err)
 		}
@@ -305,9 +300,7 @@ func (m *incrementMerger) addEarlierRecord(earlier tree.Entry) error {
 	isFirstVersion, isChanged, isReplaced := earlier.Key != m.lastKey, earlier.Key == m.next.Key, m.replacesKey(earlier.Key)
 	switch m.lastKey = earlier.Key; {
 	case isChanged && !isReplaced && !m.bounds.onlyHeader.History && m.next.IsTombstone() && earlier.Timestamp < m.next.Timestamp && isKeptAfterDeletion(nil, earlier):
-		deleted := bulk.NewDeletedLegacyValue(earlier)
-		deleted.Flags |= flagUncounted
-		return m.visit(deleted)
+		return m.visit(bulk.NewDeletedLegacyValue(earlier))
 	case isChanged && (isReplaced || !m.bounds.onlyHeader.History || earlier.Timestamp == 0 || earlier.Timestamp >= m.next.Timestamp):
 		return nil
 	case !isReplaced:

@@ -103,7 +103,7 @@ func (p *inputParser) parseLine(line *exportLine) error {
 		if err != nil {
 			return err
 		}
-		return p.parseRecord(record, flagDeletesNothing|flagUncounted)
+		return p.parseRecord(record, flagDeletesNothing)
 	case line.Replaced != nil:
 		p.bounds.replaced = append(p.bounds.replaced, decodeFloor(line.Replaced))
 		return nil
@@ -189,7 +189,7 @@ func (p *inputParser) markPossibleGap(next tree.Entry) error {
 		return nil
 	}
 	if key := p.possibleGap.addRecord(next); key != "" {
-		return p.visit(tree.Entry{Key: key, Timestamp: p.header.Timestamp, Flags: tree.FlagTombstone | head.FlagExpired | flagDeletesNothing | flagUncounted})
+		return p.visit(tree.Entry{Key: key, Timestamp: p.header.Timestamp, Flags: tree.FlagTombstone | head.FlagExpired | flagDeletesNothing})
 	}
 	return nil
 }

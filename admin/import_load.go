@@ -3,25 +3,25 @@ package admin
 import (
 	"cmp"
 	"context"
-	"errors"
-	"fmt"
+	"encoding/json"
 	"slices"
 	"strings"
 
-	"github.com/nuvola-fleet/ledger"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
 	"github.com/nuvola-fleet/ledger/internal/format/tree"
+	"github.com/nuvola-fleet/ledger/internal/jobs/load"
 	"github.com/nuvola-fleet/ledger/internal/partition/bulk"
 )
 
 // loadDatabase builds one partition per namespace. They split under load.
-func (j *importJob) loadDatabase(ctx context.Context, load bulk.Load) error {
+func (j *importJob) loadDatabase(ctx context.Context, job *load.Job) (starts []string, result json.RawMessage, err error) {
 	if !j.options.SkipTables {
-		load.Origin, load.Ancestors = j.bounds.onlyHeader.getOrigin(), j.bounds.lineage
-		load.Origin.Timestamp = j.bounds.timestamp // An export without a database ID has one too.
+		job.Origin, job.Ancestors = j.bounds.onlyHeader.getOrigin(), j.bounds.lineage
+		job.Origin.Timestamp = j.bounds.timestamp // An export without a database ID has one too.
 	}
-	starts := []string{keyrange.IdempotencyNamespace, keyrange.UserNamespace, keyrange.TableNamespace}
-	err := load.CreateDatabase(ctx, starts, func(writers []*bulk.Writer, loadTime uint64) error {
+	starts = []string{keyrange.IdempotencyNamespace, keyrange.UserNamespace, keyrange.TableNamespace}
+	result, err = json.Marshal(importResult{j.recordCount})
+	return starts, result, cmp.Or(err, job.WritePartitions(ctx, starts, func(writers []*bulk.Writer) error {
 		for _, writer := range writers {
 			writer.SetHistoryBounds(j.bounds.floors, j.bounds.timestamp)
 		}
@@ -34,20 +34,18 @@ func (j *importJob) loadDatabase(ctx context.Context, load bulk.Load) error {
 			if entry.Key != previous.Key {
 				previous.Timestamp = 0
 			}
-			entry.Timestamp = selectTimestamp(entry.Timestamp, previous.Timestamp, loadTime)
+			entry.Timestamp = selectTimestamp(entry.Timestamp, previous.Timestamp, job.Record.LoadTime)
 			previous = entry
 			return writers[max(slices.Index(starts, entry.Key[:1]), 0)].AddVersion(entry) // Jobs share the first partition.
 		})
-		err := j.rereadInput(ctx, loadRecord, func(tree.Entry) error {
-			progress.addCount(1)
-			return nil
+		err := j.rereadInput(ctx, func(entry tree.Entry) error {
+			if isCounted(entry) {
+				progress.addCount(1)
+			}
+			return loadRecord(entry)
 		})
 		return cmp.Or(err, loadRecord(tree.Entry{}))
-	})
-	if errors.Is(err, ledger.ErrKeyExists) {
-		err = fmt.Errorf("%w: a database was created during the import; repeat it to import into that database", ledger.ErrRetryable)
-	}
-	return err
+	}))
 }
 
 // isWholeDatabase reports whether a load continues the exported database. Only then does it take over

@@ -43,7 +43,7 @@ func checkCommitOutranksRefusal(t *testing.T, option ledger.TransactionOption) {
 		mustSucceed(t, getError(admin.ExportRecords(t.Context(), source, &committed, admin.ExportOptions{})))
 		mustSucceed(t, getError(admin.ExportRecords(t.Context(), destination, &failed, admin.ExportOptions{})))
 		for index, export := range [][]byte{committed.Bytes(), failed.Bytes(), failed.Bytes()} {
-			mustSucceed(t, getError(admin.ImportRecords(t.Context(), store, bytes.NewReader(export), admin.ImportOptions{ID: fmt.Sprint(index), Overwrite: index == 2})))
+			mustSucceed(t, getError(admin.ImportRecords(t.Context(), store, bytes.NewReader(export), admin.ImportOptions{JobID: fmt.Sprint(index), Overwrite: index == 2})))
 			if commit, err := runCall(destination, nil); err != nil || !commit.IsReplay {
 				t.Errorf("prefix=%q index=%d: commit=%+v err=%v, expected a replay", prefix, index, commit, err)
 			}
@@ -53,7 +53,7 @@ func checkCommitOutranksRefusal(t *testing.T, option ledger.TransactionOption) {
 
 func TestImportRefusesPlainLineWithReservedKey(t *testing.T) {
 	line := fmt.Sprintf(`{"key_base64":%q,"value":"v"}`, base64.StdEncoding.EncodeToString([]byte("requests/"+keyrange.RecordMarker+"key")))
-	if _, err := admin.ImportRecords(t.Context(), memstore.NewStore(), strings.NewReader(line), admin.ImportOptions{}); !errors.Is(err, ledger.ErrInvalidArgument) {
+	if _, err := admin.ImportRecords(t.Context(), memstore.NewStore(), strings.NewReader(line), admin.ImportOptions{JobID: "import"}); !errors.Is(err, ledger.ErrInvalidArgument) {
 		t.Errorf("err=%v, expected ErrInvalidArgument", err)
 	}
 }
@@ -79,7 +79,7 @@ func TestImportedExpiryOfFailureKeepsRecordOfCommit(t *testing.T) {
 			mustSucceed(t, errors.Join(source.DeclareIdempotencyRetention(time.Hour), source.ApplyRetention(t.Context())))
 			time.Sleep(delay)
 			mustSucceed(t, getError(admin.ExportRecords(t.Context(), source, &increment, admin.ExportOptions{Since: report.Timestamp})))
-			options := admin.ImportOptions{Overwrite: true, Increments: []io.ReadSeeker{bytes.NewReader(increment.Bytes())}}
+			options := admin.ImportOptions{JobID: "import", Overwrite: true, Increments: []io.ReadSeeker{bytes.NewReader(increment.Bytes())}}
 			mustSucceed(t, getError(admin.ImportRecords(t.Context(), store, bytes.NewReader(base.Bytes()), options)))
 			if commit, err := runCall(destination, nil); err != nil || !commit.IsReplay {
 				t.Errorf("delay=%v: commit=%+v err=%v, expected a replay after the increment %s", delay, commit, err, &increment)
@@ -125,7 +125,7 @@ func TestImportedRemovalKeepsRecordOfCommit(t *testing.T) {
 							var increment bytes.Buffer
 							report, err = admin.ExportRecords(ctx, source, &increment, admin.ExportOptions{History: hasHistory, Since: report.Timestamp})
 							mustSucceed(t, err)
-							options.Increments = append(options.Increments, bytes.NewReader(increment.Bytes()))
+							options.JobID, options.Increments = fmt.Sprint(passIndex), append(options.Increments, bytes.NewReader(increment.Bytes()))
 							for _, input := range options.Increments {
 								mustSucceed(t, getError(input.Seek(0, io.SeekStart)))
 							}

@@ -2,6 +2,7 @@ package admin_test
 
 import (
 	"context"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io"
@@ -18,8 +19,13 @@ import (
 	"github.com/nuvola-fleet/ledger/objectstore/memstore"
 )
 
+// deriveJobID gives the same ID to inputs that differ only in white space.
+func deriveJobID(input string) string {
+	return fmt.Sprintf("%x", sha256.Sum256([]byte(strings.Join(strings.Fields(input), ""))))
+}
+
 func importText(ctx context.Context, store objectstore.Store, text string, options ...ledger.Option) (admin.ImportReport, error) {
-	return admin.ImportRecords(ctx, store, strings.NewReader(text), admin.ImportOptions{DatabaseOptions: options})
+	return admin.ImportRecords(ctx, store, strings.NewReader(text), admin.ImportOptions{JobID: deriveJobID(text), DatabaseOptions: options})
 }
 
 func restoreDatabase(t *testing.T, export string) *ledger.DB {
@@ -116,7 +122,7 @@ func TestTablesAreRestoredButNotMerged(t *testing.T) {
 	if _, err := importText(t.Context(), store, input); !errors.Is(err, ledger.ErrInvalidArgument) || len(readHistory(t, db, "a")) > 0 {
 		t.Errorf("err=%v, expected ErrInvalidArgument and no write", err)
 	}
-	report, err := admin.ImportRecords(t.Context(), store, strings.NewReader(input), admin.ImportOptions{SkipTables: true})
+	report, err := admin.ImportRecords(t.Context(), store, strings.NewReader(input), admin.ImportOptions{JobID: "import", SkipTables: true})
 	if err != nil || report.RecordCount != 1 || len(readHistory(t, db, "a")) != 1 || strings.Contains(exportDatabase(t, db, admin.ExportOptions{}), `"table"`) {
 		t.Errorf("report=%+v err=%v, expected only key a", report, err)
 	}
@@ -263,8 +269,8 @@ func TestConcurrentImportsApplyEachRecordOnce(t *testing.T) {
 func TestUnsortedImportKeepsLineOrder(t *testing.T) {
 	const input = `{"key":"b","value":"1"}` + "\n" + `{"key":"a","value":"2"}` + "\n" + `{"key":"b","deleted":true}`
 	store := memstore.NewStore()
-	for _, id := range []string{"", "", "again"} {
-		if report, err := admin.ImportRecords(t.Context(), store, strings.NewReader(input), admin.ImportOptions{ID: id, Overwrite: id != ""}); err != nil || report.IsBulkLoad {
+	for _, id := range []string{"first", "first", "again"} {
+		if report, err := admin.ImportRecords(t.Context(), store, strings.NewReader(input), admin.ImportOptions{JobID: id, Overwrite: id == "again"}); err != nil || report.IsBulkLoad {
 			t.Fatalf("id=%q: report=%+v err=%v", id, report, err)
 		}
 	}
@@ -288,7 +294,7 @@ func (c changingInput) Seek(offset int64, whence int) (int64, error) {
 
 func TestImportOfChangingInputCreatesNoDatabase(t *testing.T) {
 	store := memstore.NewStore()
-	_, importErr := admin.ImportRecords(t.Context(), store, changingInput{strings.NewReader(createInput(2, 1)), createInput(1, 1)}, admin.ImportOptions{})
+	_, importErr := admin.ImportRecords(t.Context(), store, changingInput{strings.NewReader(createInput(2, 1)), createInput(1, 1)}, admin.ImportOptions{JobID: "import"})
 	if _, err := ledger.OpenDatabase(t.Context(), store, ledger.WithoutCreate()); importErr == nil || !errors.Is(err, ledger.ErrDatabaseNotFound) {
 		t.Fatalf("ImportRecords: %v; OpenDatabase: %v; expected both to fail", importErr, err)
 	}

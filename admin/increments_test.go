@@ -2,6 +2,7 @@ package admin_test
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -36,6 +37,7 @@ func (c *exportChain) addExport(t *testing.T, db *ledger.DB) admin.ExportReport 
 }
 
 func importFiles(ctx context.Context, store objectstore.Store, options admin.ImportOptions, files ...string) error {
+	options.JobID = cmp.Or(options.JobID, deriveJobID(strings.Join(files, "")))
 	for _, file := range files[1:] {
 		options.Increments = append(options.Increments, strings.NewReader(file))
 	}
@@ -223,7 +225,7 @@ func ExampleExportRecords_incremental() {
 	second, err := admin.ExportRecords(ctx, db, &increment, admin.ExportOptions{Since: first.Timestamp})
 	fmt.Println(second.RecordCount, errors.Join(fullErr, putErr, err))
 
-	options := admin.ImportOptions{Increments: []io.ReadSeeker{bytes.NewReader(increment.Bytes())}}
+	options := admin.ImportOptions{JobID: "import", Increments: []io.ReadSeeker{bytes.NewReader(increment.Bytes())}}
 	report, err := admin.ImportRecords(ctx, memstore.NewStore(), bytes.NewReader(full.Bytes()), options)
 	fmt.Println(report.RecordCount, err)
 	// Output:

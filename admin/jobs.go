@@ -4,11 +4,14 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"iter"
+	"slices"
 
 	"github.com/nuvola-fleet/ledger"
 	"github.com/nuvola-fleet/ledger/internal/engine"
 	"github.com/nuvola-fleet/ledger/internal/jobs"
+	"github.com/nuvola-fleet/ledger/internal/jobs/load"
 	_ "github.com/nuvola-fleet/ledger/table" // It registers the handlers of its jobs.
 )
 
@@ -29,7 +32,7 @@ const (
 	JobSuperseded JobState = "superseded"
 )
 
-// Job describes an erasure, a drop, an import, or the deletion or restore of a tenant.
+// Job describes an erasure, a drop, an import, a load, a restore, or the deletion or restore of a tenant.
 type Job struct {
 	ID string `json:"id"`
 	// Kind names the operation, such as "erase-parent".
@@ -79,6 +82,12 @@ type ListJobsOptions struct {
 func ListJobs(ctx context.Context, db *ledger.DB, options ListJobsOptions) iter.Seq2[Job, error] {
 	e := engine.UnwrapHandle(db)
 	return engine.NewIterator(ctx, e, "list_jobs", func(ctx context.Context, visit func(Job) bool) (describeErr error) {
+		if options.IncludeFinished {
+			loads, err := load.ListJobs(ctx, e.GetReader().Store)
+			if err != nil || slices.ContainsFunc(loads, func(job *load.Job) bool { return !visit(convertLoadJob(job)) }) {
+				return err
+			}
+		}
 		err := jobs.ListJobs(ctx, e, options.IncludeFinished, func(stored *jobs.Job) bool {
 			var job Job
 			job, describeErr = describeJob(ctx, stored)
@@ -95,6 +104,10 @@ func GetJob(ctx context.Context, db *ledger.DB, id string) (job Job, err error) 
 		stored, err := jobs.LoadJob(ctx, e, id)
 		if err == nil {
 			job, err = describeJob(ctx, stored)
+		} else if errors.Is(err, ledger.ErrNotFound) {
+			var loaded *load.Job
+			loaded, err = load.GetJob(ctx, e.GetReader().Store, id)
+			job = convertLoadJob(loaded)
 		}
 		return err
 	})
@@ -126,6 +139,11 @@ func runJobOperation(ctx context.Context, db *ledger.DB, name, id string, run fu
 	err = e.RunUnboundedOperation(ctx, name, func(ctx context.Context) error {
 		record, err := run(ctx, e, id)
 		job = convertJobRecord(record)
+		if errors.Is(err, ledger.ErrNotFound) && record.ID == "" {
+			if loaded, loadErr := load.GetJob(ctx, e.GetReader().Store, id); loadErr == nil {
+				job, err = convertLoadJob(loaded), fmt.Errorf("%w: job %q of kind %s is %s", ledger.ErrInvalidArgument, id, loaded.Kind, loaded.State)
+			}
+		}
 		return err
 	})
 	return job, err

@@ -1,22 +1,26 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
+	"encoding/json"
 	"fmt"
 
 	"github.com/nuvola-fleet/ledger"
 	"github.com/nuvola-fleet/ledger/internal/engine/removal"
-	"github.com/nuvola-fleet/ledger/internal/format/head"
+	"github.com/nuvola-fleet/ledger/internal/jobs"
+	"github.com/nuvola-fleet/ledger/internal/jobs/load"
 	"github.com/nuvola-fleet/ledger/internal/partition/bulk"
 	"github.com/nuvola-fleet/ledger/internal/partition/directory"
 	"github.com/nuvola-fleet/ledger/internal/storeio"
-	"github.com/nuvola-fleet/ledger/internal/transfer"
 	"github.com/nuvola-fleet/ledger/objectstore"
 )
 
 // RestoreOptions configure [RestoreDatabase].
 type RestoreOptions struct {
+	// JobID is required. See ledger.WithJobID. The first call with it selects the backup.
+	JobID string
 	// Until, if set, selects the last backup at or before that timestamp instead of the last of all.
 	Until      ledger.Timestamp
 	OnProgress ProgressFunc
@@ -26,21 +30,26 @@ type RestoreOptions struct {
 
 // RestoreDatabase builds a database in store from the last complete backup that [BackUpDatabase] has saved in
 // source, which it only reads. The database appears atomically, with the timestamps and the partitions of the original.
-// If store holds another database, or this one with later commits, the error is ledger.ErrKeyExists.
+// If store holds the database of another job, the error is ledger.ErrKeyExists.
 //
-// Any number of processes may call it at once. They share the work, and each returns when the
+// Any number of processes may call it at once, with the same job ID. They share the work, and each returns when the
 // database exists. After an error or a crash, a new call continues where the others have stopped.
 func RestoreDatabase(ctx context.Context, store, source objectstore.Store, options RestoreOptions) (report BackupReport, err error) {
+	if err := jobs.CheckID(options.JobID); err != nil {
+		return report, err
+	}
 	err = storeio.UseClient(ctx, source, options.DatabaseOptions, func(sourceClient *storeio.Client) error {
-		job := &restoreJob{source: backupStore{sourceClient}, options: options, erasedKeys: map[removal.KeyDigest]uint64{}}
-		if err := job.selectPasses(ctx); err != nil {
+		job := &restoreJob{source: backupStore{sourceClient}, options: options}
+		request, err := job.newRequest(ctx)
+		if err != nil {
 			return err
 		}
-		report.Timestamp = ledger.Timestamp(job.header.Timestamp)
-		return storeio.UseClient(ctx, store, options.DatabaseOptions, func(client *storeio.Client) (err error) {
-			job.load = bulk.Load{Client: client, Digest: sha256.Sum256(fmt.Append(nil, job.plan, job.header.Timestamp, job.passCount)), Origin: job.header.getOrigin(), Ancestors: job.lineage}
-			report.RecordCount, err = job.buildDatabase(ctx)
-			return err
+		return storeio.UseClient(ctx, store, options.DatabaseOptions, func(client *storeio.Client) error {
+			result, err := request.RunJob(ctx, client, job.buildDatabase)
+			if err != nil {
+				return err
+			}
+			return json.Unmarshal(result, &report)
 		})
 	})
 	return report, err
@@ -51,118 +60,97 @@ type restoreJob struct {
 	source  backupStore
 	options RestoreOptions
 	plan    backupPlan
-	// The restore merges the first passCount passes. header is that of the last, and erasedKeys has those of all.
-	passCount  int
+	// passes has the starts of the passes that the restore merges. header is that of the last, and erasedKeys has those of all.
+	passes     []passStart
 	header     exportHeader
 	erasedKeys map[removal.KeyDigest]uint64
-	lineage    directory.Lineage
 
-	load  bulk.Load
-	names storeio.Names
+	load bulk.Load
 }
 
-func (j *restoreJob) selectPasses(ctx context.Context) error {
-	completeCount, err := j.source.countCompletePasses(ctx)
-	if err != nil {
-		return err
+// restoreParameters are fixed by the first call of a job, so that a later backup does not change what the job restores.
+type restoreParameters struct {
+	PassCount int `json:"pass_count"`
+}
+
+func (j *restoreJob) newRequest(ctx context.Context) (request load.Request, err error) {
+	var isComplete []bool
+	if j.passes, isComplete, err = j.source.loadEndedPasses(ctx); err != nil {
+		return request, err
 	}
-	ends := make([]transfer.Trailer, completeCount)
-	starts, err := collectParallel(ctx, completeCount, func(ctx context.Context, index int) (start passStart, err error) {
-		if ends[index], err = j.source.getEndTask(index).loadResult(ctx, 0); err != nil {
-			return start, err
-		}
-		return j.source.getStartTask(index).loadResult(ctx, 0)
-	})
-	if err != nil {
-		return err
-	}
-	for index, start := range starts {
-		if !ends[index].Continues && (j.options.Until == 0 || start.Header.Timestamp <= uint64(j.options.Until)) {
-			j.passCount, j.header = index+1, start.Header
+	passCount := 0
+	for index, start := range j.passes {
+		if isComplete[index] && (j.options.Until == 0 || start.Header.Timestamp <= uint64(j.options.Until)) {
+			passCount = index + 1
 		}
 	}
 	switch {
-	case j.passCount == 0 && j.options.Until != 0:
-		return fmt.Errorf("%w: the source has no complete backup at or before timestamp %d", ledger.ErrInvalidArgument, j.options.Until)
-	case j.passCount == 0:
-		return fmt.Errorf("%w: the source has no complete backup", ledger.ErrInvalidArgument)
+	case passCount == 0 && j.options.Until != 0:
+		return request, fmt.Errorf("%w: the source has no complete backup at or before timestamp %d", ledger.ErrInvalidArgument, j.options.Until)
+	case passCount == 0:
+		return request, fmt.Errorf("%w: the source has no complete backup", ledger.ErrInvalidArgument)
 	}
-	for _, start := range starts[:j.passCount] {
+	if j.plan, err = j.source.getPlanTask().loadResult(ctx, 0); err != nil {
+		return request, err
+	}
+	digest := sha256.Sum256(fmt.Append(nil, j.plan, j.passes[0].Header.Timestamp, j.options.Until))
+	parameters, err := json.Marshal(restoreParameters{passCount})
+	return load.Request{ID: j.options.JobID, Kind: load.KindRestore, InputDigest: digest[:], Parameters: parameters}, cmp.Or(err, j.plan.checkPlan())
+}
+
+// selectPasses applies the parameters of job. Its first call may have seen a later backup than this one.
+func (j *restoreJob) selectPasses(ctx context.Context, job *load.Job) (err error) {
+	var parameters restoreParameters
+	if err = json.Unmarshal(job.Parameters, &parameters); err == nil && parameters.PassCount > len(j.passes) {
+		j.passes, _, err = j.source.loadEndedPasses(ctx)
+	}
+	if err != nil {
+		return err
+	}
+	if parameters.PassCount > len(j.passes) {
+		return fmt.Errorf("%w: job %q restores pass %d, and the source has %d passes", ledger.ErrJobIDReused, job.ID, parameters.PassCount-1, len(j.passes))
+	}
+	j.passes = j.passes[:parameters.PassCount]
+	j.header, j.erasedKeys = j.passes[len(j.passes)-1].Header, map[removal.KeyDigest]uint64{}
+	for _, start := range j.passes {
 		addErasedKeys(j.erasedKeys, start.ErasedKeys)
-		if j.lineage == nil { // A pass that an earlier release has started has none.
-			if j.lineage, err = directory.DecodeLineage(start.Lineage); err != nil {
+		if job.Ancestors == nil { // A pass that version 0.3 has started has none.
+			if job.Ancestors, err = directory.DecodeLineage(start.Lineage); err != nil {
 				return fmt.Errorf("the lineage of the backup: %w", err)
 			}
 		}
 	}
-	if j.plan, err = j.source.getPlanTask().loadResult(ctx, 0); err != nil {
-		return err
-	}
-	return j.plan.checkPlan()
+	job.Origin = j.header.getOrigin()
+	j.load = job.Load
+	return nil
 }
 
-// buildDatabase returns the count of records.
-func (j *restoreJob) buildDatabase(ctx context.Context) (_ int64, err error) {
-	if err := j.requireFreeLocation(ctx); err != nil {
-		return 0, err
-	}
-	if j.names, err = j.load.BeginLoad(ctx); err != nil {
-		return 0, err
+func (j *restoreJob) buildDatabase(ctx context.Context, job *load.Job) (starts []string, result json.RawMessage, err error) {
+	if err := j.selectPasses(ctx, job); err != nil {
+		return nil, nil, err
 	}
 	if err := j.getPartTasks().finishTasks(ctx, j.options.OnProgress, "parts restored", j.restorePart); err != nil {
-		return 0, err
+		return nil, nil, err
 	}
 	firstPartIndexes, starts := j.listPartitions()
-	partitions := newTasks[int64](j.load.Client, len(starts), j.names.GetLoadPrefix()+"partitions/")
+	partitions := newTasks[int64](j.load.Client, len(starts), j.load.GetNames().GetLoadPrefix()+"partitions/")
 	err = partitions.finishTasks(ctx, j.options.OnProgress, "partitions restored", func(ctx context.Context, index int) (int64, error) {
 		return j.joinParts(ctx, firstPartIndexes[index])
 	})
 	if err != nil {
-		return 0, err
+		return nil, nil, err
 	}
-	recordCount, err := newTasks[int64](j.load.Client, 1, j.names.GetLoadPrefix()+"sum/").agreeOnResult(ctx, func(ctx context.Context) (sum int64, err error) {
+	recordCount, err := newTasks[int64](j.load.Client, 1, j.load.GetNames().GetLoadPrefix()+"sum/").agreeOnResult(ctx, func(ctx context.Context) (sum int64, err error) {
 		recordCounts, err := partitions.loadResults(ctx)
 		for _, recordCount := range recordCounts {
 			sum += recordCount
 		}
 		return sum, err
 	})
-	if err != nil {
-		return 0, err
+	if err == nil {
+		result, err = json.Marshal(BackupReport{ledger.Timestamp(j.header.Timestamp), recordCount})
 	}
-	return recordCount, j.load.FinishLoad(ctx, j.names, starts)
-}
-
-func (j *restoreJob) requireFreeLocation(ctx context.Context) error {
-	exists, err := directory.CheckDatabaseExists(ctx, j.load.Client)
-	if err != nil || !exists {
-		return err
-	}
-	isOwn, err := j.load.HasCreatedDatabase(ctx)
-	if err == nil && !isOwn {
-		err = fmt.Errorf("%w: the store already holds a database; restore into an empty location", ledger.ErrKeyExists)
-	}
-	if err != nil {
-		return err
-	}
-	return j.requireUnchangedDatabase(ctx)
-}
-
-// requireUnchangedDatabase fails if a transaction has written to the database that this restore has created.
-func (j *restoreJob) requireUnchangedDatabase(ctx context.Context) error {
-	id, err := directory.ReadDatabaseID(ctx, j.load.Client)
-	if err != nil {
-		return err
-	}
-	_, starts := j.listPartitions()
-	_, err = walkHeads(ctx, starts, maxVerifiedHeadCount, func(ctx context.Context, link head.Link) (*head.Head, error) {
-		h, err := headReader{j.load.Client, storeio.NewNames(id)}.readHead(ctx, link)
-		if err == nil && (h.MaxCommitTimestamp > j.header.Timestamp || len(h.Intents) > 0) {
-			err = fmt.Errorf("%w: this backup was restored here before, and that database has changed since; restore into an empty location", ledger.ErrKeyExists)
-		}
-		return h.Head, err
-	})
-	return err
+	return starts, result, err
 }
 
 func (j *restoreJob) listPartitions() (firstPartIndexes []int, starts []string) {

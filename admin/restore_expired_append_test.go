@@ -194,7 +194,7 @@ func TestEveryCopyRefusesSamePositionsOfRawAppends(t *testing.T) {
 					keys = append(keys, appendEvent(t, db))
 					backUpDatabase(t, db, backup, hasHistory)
 					export := exportDatabase(t, db, admin.ExportOptions{Prefix: "log/", History: hasHistory})
-					mustSucceed(t, getError(admin.ImportRecords(t.Context(), existingStore, strings.NewReader(export), admin.ImportOptions{})))
+					mustSucceed(t, getError(admin.ImportRecords(t.Context(), existingStore, strings.NewReader(export), admin.ImportOptions{JobID: "import"})))
 					for _, copied := range []*ledger.DB{db, existing, restoreDatabase(t, export), restoreBackup(t, memstore.NewStore(), backup, restoreOptions)} {
 						requireRefusedKeys(t, copied, keys, test.refusedCount)
 						requireRefusedKeys(t, restoreDatabase(t, exportDatabase(t, copied, admin.ExportOptions{})), keys, test.refusedCount)

@@ -19,7 +19,7 @@ import (
 	"github.com/nuvola-fleet/ledger/objectstore/memstore"
 )
 
-func TestRestoreIsRefusedOnceItsDatabaseHasChanged(t *testing.T) {
+func TestOnlyRepetitionOfRestoreAcceptsItsDatabase(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		db, backup, store := openDatabase(t, memstore.NewStore()), memstore.NewStore(), memstore.NewStore()
 		mustPutValue(t, db, "slug", []byte("acme"))
@@ -28,8 +28,12 @@ func TestRestoreIsRefusedOnceItsDatabaseHasChanged(t *testing.T) {
 		requireSameState(t, restored, db, admin.ExportOptions{})
 		mustSucceed(t, getError(admin.RestoreDatabase(t.Context(), store, backup, restoreOptions)))
 		mustPutValue(t, restored, "slug", []byte("rehearsal"))
-		if _, err := admin.RestoreDatabase(t.Context(), store, backup, restoreOptions); !errors.Is(err, ledger.ErrKeyExists) {
+		if _, err := admin.RestoreDatabase(t.Context(), store, backup, admin.RestoreOptions{JobID: "incident"}); !errors.Is(err, ledger.ErrKeyExists) {
 			t.Errorf("err=%v, expected ErrKeyExists", err)
+		}
+		report, err := admin.RestoreDatabase(t.Context(), store, backup, restoreOptions)
+		if value, readErr := restored.GetValue(t.Context(), "slug"); err != nil || report.RecordCount != 1 || string(value) != "rehearsal" {
+			t.Errorf("report=%+v err=%v value=%q readErr=%v, expected the stored result and no change", report, err, value, readErr)
 		}
 	})
 }
@@ -74,7 +78,7 @@ func TestMemoryOfRestoreDoesNotGrowWithBackupCount(t *testing.T) {
 			backUpDatabase(t, db, backup, false)
 		}
 		store, initialSize := memstore.NewStore(), readMemoryStats().HeapAlloc
-		mustSucceed(t, getError(admin.RestoreDatabase(t.Context(), store, backup, admin.RestoreOptions{})))
+		mustSucceed(t, getError(admin.RestoreDatabase(t.Context(), store, backup, admin.RestoreOptions{JobID: "restore"})))
 		growth := int64(backup.maxHeapSize) - int64(initialSize)
 		if t.Logf("growth=%d MiB", growth>>20); backup.maxHeapSize == 0 || growth > backupCount*keyCount*valueSize {
 			t.Errorf("the heap has grown by %d bytes, expected less than the size of all backups", growth)

@@ -26,7 +26,7 @@ type restoredPart struct {
 }
 
 func (j *restoreJob) getPartTasks() typedTasks[restoredPart] {
-	return newTasks[restoredPart](j.load.Client, len(j.plan.Parts), j.names.GetLoadPrefix()+"parts/")
+	return newTasks[restoredPart](j.load.Client, len(j.plan.Parts), j.load.GetNames().GetLoadPrefix()+"parts/")
 }
 
 // findPartition returns the partition of a part, which has the parts in [startIndex, endIndex).
@@ -38,7 +38,7 @@ func (j *restoreJob) findPartition(partIndex int) (_ bulk.Partition, startIndex,
 	for endIndex = partIndex + 1; endIndex < len(parts) && !parts[endIndex].StartsPartition; {
 		endIndex++
 	}
-	return bulk.Partition{Client: j.load.Client, Names: j.names, Keys: j.plan.getKeys(startIndex, endIndex), IsCoarse: parts[startIndex].IsCoarse}, startIndex, endIndex
+	return bulk.Partition{Client: j.load.Client, Names: j.load.GetNames(), Keys: j.plan.getKeys(startIndex, endIndex), IsCoarse: parts[startIndex].IsCoarse}, startIndex, endIndex
 }
 
 // openChain returns the exports of one part.
@@ -46,12 +46,12 @@ func (j *restoreJob) openChain(ctx context.Context, partIndex int) (*exportChain
 	// The reader of a pass holds one segment of its stream in memory.
 	const maxOpenPassCount = 8
 	chain := &exportChain{
-		hasContinuation: true, increments: make([]*increment, j.passCount-1), maxMergeWidth: maxOpenPassCount,
+		hasContinuation: true, increments: make([]*increment, len(j.passes)-1), maxMergeWidth: maxOpenPassCount,
 		erasedKeys: map[removal.KeyDigest]uint64{}, sharedErasedKeys: j.erasedKeys,
 	}
 	slots := semaphore.NewWeighted(maxOpenPassCount)
 	// The readers outlast the context of these calls.
-	return chain, background.RunParallel(ctx, j.passCount, func(callContext context.Context, passIndex int) error {
+	return chain, background.RunParallel(ctx, len(j.passes), func(callContext context.Context, passIndex int) error {
 		if err := slots.Acquire(callContext, 1); err != nil {
 			return err
 		}
@@ -86,7 +86,7 @@ func (j *restoreJob) restorePart(ctx context.Context, partIndex int) (part resto
 			part.RecordCount, lastKey = part.RecordCount+1, version.Key
 			return writer.AddVersion(version)
 		})
-		bounds, err = chain.mergeIncrements(ctx, loadVersion, ignoreRecord)
+		bounds, err = chain.mergeIncrements(ctx, loadVersion)
 		err = cmp.Or(err, loadVersion(tree.Entry{}))
 	}
 	if header := bounds.onlyHeader; err == nil && (header == nil || header.getOrigin() != j.header.getOrigin()) {

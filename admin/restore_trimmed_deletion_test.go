@@ -56,7 +56,7 @@ func TestRestoreHasSameDeletionsAsTrimmedSource(t *testing.T) {
 				}
 				_, imported := importIntoNewStore(t, chain.files...)
 				expected := getRecordLines(exportDatabase(t, db, admin.ExportOptions{History: true}))
-				for _, restored := range []*ledger.DB{imported, restoreBackup(t, memstore.NewStore(), backup, admin.RestoreOptions{})} {
+				for _, restored := range []*ledger.DB{imported, restoreBackup(t, memstore.NewStore(), backup, admin.RestoreOptions{JobID: "restore"})} {
 					if actual := getRecordLines(exportDatabase(t, restored, admin.ExportOptions{History: true})); actual != expected {
 						t.Errorf("restored:\n%s\nexpected:\n%s", actual, expected)
 					}

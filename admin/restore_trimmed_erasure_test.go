@@ -66,7 +66,7 @@ func TestRestoreDropsOnlyVersionsThatSourceHasTrimmed(t *testing.T) {
 				}
 				_, imported := importIntoNewStore(t, chain.files...)
 				expected := getRecordLines(exportDatabase(t, db, admin.ExportOptions{History: true}))
-				for _, restored := range []*ledger.DB{imported, restoreBackup(t, memstore.NewStore(), backup, admin.RestoreOptions{})} {
+				for _, restored := range []*ledger.DB{imported, restoreBackup(t, memstore.NewStore(), backup, admin.RestoreOptions{JobID: "restore"})} {
 					actual := getRecordLines(exportDatabase(t, restored, admin.ExportOptions{History: true}))
 					if actual != expected || strings.Contains(actual, "leaked") || !strings.Contains(actual, "kept") {
 						t.Errorf("restored:\n%s\nexpected:\n%s", actual, expected)

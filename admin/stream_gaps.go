@@ -1,20 +1,16 @@
 package admin
 
 import (
-	"cmp"
 	"context"
 	"encoding/hex"
 	"fmt"
 
 	"github.com/nuvola-fleet/ledger"
-	"github.com/nuvola-fleet/ledger/internal/engine"
-	"github.com/nuvola-fleet/ledger/internal/engine/removal"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
 	"github.com/nuvola-fleet/ledger/internal/format/streams"
 	"github.com/nuvola-fleet/ledger/internal/format/tree"
 	"github.com/nuvola-fleet/ledger/internal/partition"
-	"github.com/nuvola-fleet/ledger/internal/transfer"
 )
 
 // omitEarlierExpiries returns a function that takes the newest versions of ascending keys, and then the zero value.
@@ -98,24 +94,4 @@ func decodeExpiredAppend(line *exportLine) (*exportLine, error) {
 	}
 	namespace, key := splitKey(string(line.Replaced.Start))
 	return &exportLine{Namespace: namespace, KeyBase64: []byte(key), Deleted: true, Removal: line.Removal, Timestamp: line.Timestamp, TransactionID: line.TransactionID}, nil
-}
-
-// commitGaps gives the streams of an existing database the gaps of the input. It may be repeated.
-func (j *importJob) commitGaps(ctx context.Context, e *engine.Engine) error {
-	if !j.hasAppends {
-		return nil
-	}
-	exported := transfer.StreamImport{ExportTimestamp: j.bounds.timestamp}
-	if err := j.rereadInput(ctx, func(record tree.Entry) error { exported.AddRecord(record); return nil }, ignoreRecord); err != nil {
-		return err
-	}
-	return e.RunUnboundedOperation(ctx, "import", func(ctx context.Context) error {
-		remover, keys := removal.NewRemover(e), exported.GetKeys()
-		timestamp, err := remover.GetTimestamp(ctx, keys.GetSpan())
-		if err != nil {
-			return err
-		}
-		writes, err := exported.ListGapWrites(ctx, e.GetReader(), keys, timestamp)
-		return cmp.Or(err, transfer.CommitWrites(ctx, writes, remover.RunTransaction))
-	})
 }

@@ -94,8 +94,6 @@ type trimFilter struct {
 	pending tree.Entry
 	// retainedKey is the key of the last version that was not dropped.
 	retainedKey string
-	// marksOmitted passes the dropped versions too, with flagOmitted.
-	marksOmitted bool
 }
 
 // newTrimFilter uses the last of increments that lists trimmed values. That one has described or replaced all earlier ones.
@@ -125,8 +123,6 @@ func (f *trimFilter) addVersion(next tree.Entry) error {
 		return f.visit(version)
 	case next.Key != version.Key:
 		return f.visit(newRemovedKey(version))
-	case f.marksOmitted:
-		return f.visit(markOmitted(version))
 	}
 	return nil
 }

@@ -11,3 +11,5 @@
 **Cost.** 8 bytes of memory per 32 KiB of input, and one more hash of each pass.
 
 **Test.** `TestLiveImportCommitsNoRecordOfChangedInput` failed before the fix.
+
+**Later.** An import now commits from a [spool](import-jobs.md), so a change of the input after the first commit has no effect.

@@ -12,7 +12,9 @@
 
 **Test.** `TestLiveImportKeepsValueThatWasCopiedWithItsProgress` failed before the fix.
 
-**Open.** A second independent test interrupted the copy after the progress record, and imported the original input there. That said "imported before", with 0 of 200 values.
+**A second case.** A second independent test interrupted the copy after the progress record, and imported the original input there. That said "imported before", with 0 of 200 values.
 Progress records sort before the values, so a copy of several batches always did this; the fix extends it to a single batch.
 Committing them last needs other progress counts than the third release stores. Omitting them lets a repeated import replace later commits.
-Neither was built. `TestImportWritesValuesThatInterruptedCopyLacks` is an expected failure.
+
+**End.** An import is now a [job](import-jobs.md). Its progress is in the job's keys, which no import into another database copies, and the old progress records are ignored.
+`TestImportWritesValuesThatInterruptedCopyLacks` passes.

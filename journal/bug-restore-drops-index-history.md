@@ -35,3 +35,6 @@ The restore of six backups took 10.4 s instead of 5.8 s, in one run on a loaded 
 **An attempt to remove the cost.** A prototype repeated an index only under a floor above `Since`, and trusted that replacement in later restores. It restored an erased email address:
 the timestamp of a floor is the end of the removed entries, not the time of the erasure, and the erasure log has no index entries. So an increment cannot tell that it is the
 first after an erasure. `TestIncrementPassesOnErasureOfEntriesBelowEarlierFloor` fails with the prototype. A safe version needs a stored time for each purge, which fa7faaa does not write.
+
+**End.** What remains is a refusal, and only if the last increment is from version 0.3 or earlier. That file is the same whether or not an ended entry was erased after the earlier exports,
+so a restore must either refuse or bring erased values back. It is a [documented limit](../docs/limits.md#refusals-by-design), which `TestRestoredIndexOmitsNoRecordOfAnEarlierTime` tests.

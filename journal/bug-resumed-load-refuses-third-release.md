@@ -1,6 +1,6 @@
 # An import of the third release cannot always be resumed
 
-**Open. Found by** an independent model-run test of 0c3a44b0.
+**Found by** an independent model-run test of 0c3a44b0.
 
 **How it shows.** fa7faaa was killed while it imported an export and an increment with one deletion, without history. This release refused the same command with `ErrInvalidArgument` at 7 of 10 kill points.
 Nothing is lost: repeat the command with fa7faaa, or import into an empty location.
@@ -20,4 +20,5 @@ a paused attempt can store the descriptor after any check, and fa7faaa recognize
 - Accepting heads that differ only in tombstones. Those can hold [index keys](bug-erasure-after-restore-leaves-index-keys.md), and the check would have to read both trees.
 - Replacing the heads. A paused attempt can make the database visible between two replacements.
 
-**Tests.** `TestImportResumesBulkLoadOfThirdRelease` is expected to fail. `TestResumedBulkLoadKeepsNoHeadOfOtherRecords` requires the refusal of heads that have a trimmed value.
+**End.** The record of a load is now named by its [job ID](import-jobs.md), so the repetition is another load with a database ID of its own. Neither regression applies: no record is
+replaced, so an erasure finds both copies, and version 0.3 cannot open the new database. `TestImportReplacesInterruptedLoadOfVersion03` checks the load and the erasure.

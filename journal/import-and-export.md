@@ -1,5 +1,7 @@
 # Import and export
 
+Version 0.5 replaces the digest and the progress record below with [jobs](import-jobs.md).
+
 ## Resuming exactly once
 
 An import is identified by the SHA-256 of its decoded records, so a file that was saved again with other line endings resumes too. The

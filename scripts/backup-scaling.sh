@@ -8,7 +8,7 @@ shift
 
 if ! ledger --store "$store_url" read-only >/dev/null 2>&1; then
   head -c "$((${RECORD_COUNT:-4000000} * 100))" /dev/urandom | basenc --base16 --wrap 200 |
-    awk '{ printf "{\"key\":\"key/%010d\",\"value\":\"%s\"}\n", NR, $0 }' | ledger --store "$store_url" import
+    awk '{ printf "{\"key\":\"key/%010d\",\"value\":\"%s\"}\n", NR, $0 }' | ledger --store "$store_url" import --job load
 fi
 
 # run_processes COUNT ARGUMENT... prints the report that all processes must agree on.
@@ -22,5 +22,5 @@ for process_count in "$@"; do
   backup_url=${store_url/\?/-backup-$run_id?}
   echo "$process_count processes: backup, then restore"
   time run_processes "$process_count" --store "$store_url" backup "$backup_url"
-  time run_processes "$process_count" --store "${store_url/\?/-restored-$run_id?}" restore "$backup_url"
+  time run_processes "$process_count" --store "${store_url/\?/-restored-$run_id?}" restore --job restore "$backup_url"
 done

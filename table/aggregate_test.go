@@ -340,7 +340,7 @@ func TestErasureLeavesNoValueInTotals(t *testing.T) {
 
 func TestBulkLoadComputesTotals(t *testing.T) {
 	s, store := newCountedSchema("name"), memstore.NewStore()
-	load := table.NewBulkLoad(table.BulkLoadOptions{}, s.agents)
+	load := table.NewBulkLoad(table.BulkLoadOptions{JobID: "load"}, s.agents)
 	defer load.Close()
 	for number := range 900 {
 		key, value := getInitialAgent(number, 3)

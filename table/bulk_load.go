@@ -20,8 +20,9 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
 	"github.com/nuvola-fleet/ledger/internal/format/tree"
+	"github.com/nuvola-fleet/ledger/internal/jobs"
+	"github.com/nuvola-fleet/ledger/internal/jobs/load"
 	"github.com/nuvola-fleet/ledger/internal/partition/bulk"
-	"github.com/nuvola-fleet/ledger/internal/partition/directory"
 	"github.com/nuvola-fleet/ledger/internal/storeio"
 	"github.com/nuvola-fleet/ledger/objectstore"
 )
@@ -29,8 +30,10 @@ import (
 // maxSortWidth bounds the runs that a BulkLoad indexes and sorts at once.
 const maxSortWidth = 8
 
-// BulkLoadOptions configures NewBulkLoad. The zero value is valid.
+// BulkLoadOptions configures NewBulkLoad.
 type BulkLoadOptions struct {
+	// JobID is required. See ledger.WithJobID.
+	JobID string
 	// TemporaryDirectory needs room for all records and index entries, or for twice that above 1 GiB. The default is os.TempDir.
 	TemporaryDirectory string
 }
@@ -65,6 +68,9 @@ func NewBulkLoad(options BulkLoadOptions, tables ...Declaration) *BulkLoad {
 		tables: map[*catalog.TableDeclaration]*catalog.BoundTable{}, sorters: map[string]*bulk.Sorter{},
 	}
 	l.failure, l.recordFailure = context.WithCancelCause(context.Background())
+	if err := jobs.CheckID(options.JobID); err != nil {
+		l.recordFailure(err)
+	}
 	l.sorts.SetLimit(min(maxSortWidth, runtime.GOMAXPROCS(0)))
 	// Index IDs are in the keys, so a load that resumes must assign the same.
 	for _, table := range slices.SortedStableFunc(slices.Values(tables), func(first, second Declaration) int {
@@ -182,7 +188,7 @@ func sortRecords(records []stagedRecord, sorters map[string]*bulk.Sorter) error 
 
 // CreateDatabase stores the staged records as a database, which appears atomically. All have one timestamp, at which
 // the history starts. If two have the same key or unique value, it returns a *UniquenessError and writes nothing. It returns
-// ledger.ErrKeyExists if store has another database. After any other error, or a crash, a call with the same records resumes.
+// ledger.ErrKeyExists if store has another database. After any other error, or a crash, a call with the same job ID and records resumes.
 func (l *BulkLoad) CreateDatabase(ctx context.Context, store objectstore.Store, options ...ledger.Option) error {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
@@ -199,26 +205,19 @@ func (l *BulkLoad) CreateDatabase(ctx context.Context, store objectstore.Store, 
 	}
 	starts := slices.Sorted(maps.Keys(sorters))
 	return storeio.UseClient(ctx, store, options, func(client *storeio.Client) error {
-		exists, err := directory.CheckDatabaseExists(ctx, client)
-		if err != nil {
-			return err
-		}
 		digests := make([][]byte, len(starts))
-		err = background.RunParallel(ctx, len(starts), func(ctx context.Context, index int) (err error) {
+		err := background.RunParallel(ctx, len(starts), func(ctx context.Context, index int) (err error) {
 			digests[index], err = l.checkPartition(ctx, starts[index], sorters[starts[index]])
 			return err
 		})
 		if err != nil {
 			return err
 		}
-		load := bulk.Load{Client: client, Digest: sha256.Sum256(slices.Concat(digests...))}
-		if !exists {
-			return l.writePartitions(ctx, load, starts, sorters)
-		}
-		if isOwn, err := load.HasCreatedDatabase(ctx); err != nil || isOwn {
-			return err
-		}
-		return fmt.Errorf("%w: the store has a database, and a bulk load needs a location without one", ledger.ErrKeyExists)
+		digest := sha256.Sum256(slices.Concat(digests...))
+		_, err = load.Request{ID: l.options.JobID, Kind: load.KindLoad, InputDigest: digest[:]}.RunJob(ctx, client, func(ctx context.Context, job *load.Job) ([]string, json.RawMessage, error) {
+			return starts, nil, l.writePartitions(ctx, job.Load, tree.TransactionID(digest[:]), starts, sorters)
+		})
+		return err
 	})
 }
 
@@ -263,13 +262,14 @@ func (l *BulkLoad) newUniquenessError(duplicate tree.Entry) (err error) {
 	return err
 }
 
-func (l *BulkLoad) writePartitions(ctx context.Context, load bulk.Load, starts []string, sorters map[string]*bulk.Sorter) error {
-	return load.CreateDatabase(ctx, starts, func(writers []*bulk.Writer, loadTime uint64) error {
+func (l *BulkLoad) writePartitions(ctx context.Context, target bulk.Load, transaction tree.TransactionID, starts []string, sorters map[string]*bulk.Sorter) error {
+	loadTime := target.Record.LoadTime
+	return target.WritePartitions(ctx, starts, func(writers []*bulk.Writer) error {
 		return background.RunParallel(ctx, len(starts), func(ctx context.Context, index int) error {
 			writers[index].SetHistoryBounds(head.HistoryFloors{head.NewLoadFloor(loadTime)}, loadTime)
 			return l.visitPartition(ctx, starts[index], sorters[starts[index]], func(entry tree.Entry) error {
 				encodedManifest := entry.Value[:entry.Timestamp]
-				entry.Value, entry.Timestamp, entry.Transaction = entry.Value[entry.Timestamp:], loadTime, tree.TransactionID(load.Digest[:])
+				entry.Value, entry.Timestamp, entry.Transaction = entry.Value[entry.Timestamp:], loadTime, transaction
 				if err := writers[index].AddVersion(entry); err != nil || encodedManifest == "" {
 					return err
 				}

@@ -21,7 +21,7 @@ import (
 
 // stageAgents returns a load with the records of insertAgents, which two goroutines have staged.
 func (s schema) stageAgents(t *testing.T, agentCount int) *table.BulkLoad {
-	load := table.NewBulkLoad(table.BulkLoadOptions{TemporaryDirectory: t.TempDir()}, s.agents, Configs, Slugs)
+	load := table.NewBulkLoad(table.BulkLoadOptions{JobID: fmt.Sprint("load-", agentCount), TemporaryDirectory: t.TempDir()}, s.agents, Configs, Slugs)
 	t.Cleanup(load.Close)
 	var stagers sync.WaitGroup
 	for first := range 2 {
@@ -129,7 +129,7 @@ func TestInterruptedBulkLoadResumesWithoutGarbage(t *testing.T) {
 func TestBulkLoadDoesNotDependOnOrderOfTables(t *testing.T) {
 	s, store := newSchema("name"), memstore.NewStore()
 	for _, tables := range [][]table.Declaration{{s.agents, Members}, {Members, s.agents}} {
-		load := table.NewBulkLoad(table.BulkLoadOptions{}, tables...)
+		load := table.NewBulkLoad(table.BulkLoadOptions{JobID: "load"}, tables...)
 		defer load.Close()
 		requireSuccess(t, errors.Join(s.agents.StageRecord(load, firstKey, agent{Name: "first"}), Members.StageRecord(load, MemberKey{}, Member{})))
 		requireSuccess(t, load.CreateDatabase(t.Context(), store))
@@ -139,7 +139,7 @@ func TestBulkLoadDoesNotDependOnOrderOfTables(t *testing.T) {
 func TestBulkLoadRefusesDifferentDeclarationsOfOneTable(t *testing.T) {
 	indexed, plain := newSchema("name").agents, newSchema().agents
 	for _, tables := range [][]table.Declaration{{indexed, plain}, {plain, indexed}} {
-		load := table.NewBulkLoad(table.BulkLoadOptions{}, tables...)
+		load := table.NewBulkLoad(table.BulkLoadOptions{JobID: "load"}, tables...)
 		defer load.Close()
 		requireError(t, load.CreateDatabase(t.Context(), memstore.NewStore()), table.ErrSchemaMismatch)
 	}

@@ -5,6 +5,7 @@ import (
 	"testing/synctest"
 
 	"github.com/nuvola-fleet/ledger/internal/base/config"
+	"github.com/nuvola-fleet/ledger/internal/lab/jobtest"
 	"github.com/nuvola-fleet/ledger/ledgertest"
 	"github.com/nuvola-fleet/ledger/table"
 )
@@ -14,7 +15,7 @@ func TestPageAcrossParentsReadsPartitionsOfSeveralDirectoryPagesInParallel(t *te
 	const orgCount, maxRoundTripCount = 600, 50
 	plans := table.NewTable[string, int]("plans", table.InGroup(Orgs))
 	synctest.Test(t, func(t *testing.T) {
-		d, load := deployment{t, ledgertest.NewDatabase(t)}, table.NewBulkLoad(table.BulkLoadOptions{}, plans)
+		d, load := deployment{t, ledgertest.NewDatabase(t)}, table.NewBulkLoad(table.BulkLoadOptions{JobID: jobtest.NewID()}, plans)
 		defer load.Close()
 		for org := range orgCount {
 			requireSuccess(t, plans.StageRecord(load, getOrg(org), org))

@@ -14,7 +14,7 @@ func ExampleBulkLoad() {
 	ctx, store := context.Background(), memstore.NewStore()
 	plans := table.NewTable[string, string]("plans", table.InGroup(Orgs))
 
-	load := table.NewBulkLoad(table.BulkLoadOptions{}, plans, Members)
+	load := table.NewBulkLoad(table.BulkLoadOptions{JobID: "migration-1"}, plans, Members)
 	defer load.Close()
 	for _, org := range []string{"initech", "acme", "globex"} {
 		checkError(plans.StageRecord(load, org, "gold"))

@@ -7,6 +7,7 @@ import (
 
 	"github.com/nuvola-fleet/ledger/internal/engine"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
+	"github.com/nuvola-fleet/ledger/internal/lab/jobtest"
 	"github.com/nuvola-fleet/ledger/internal/policy"
 	"github.com/nuvola-fleet/ledger/ledgertest"
 	"github.com/nuvola-fleet/ledger/table"
@@ -16,7 +17,7 @@ func TestLargeBuildSpreadsIndexAndFindsDistantDuplicate(t *testing.T) {
 	const agentCount, orgCount = policy.BackfillSpreadCount + 100, 10
 	synctest.Test(t, func(t *testing.T) {
 		d, unindexed := deployment{t, ledgertest.NewDatabase(t)}, newSchema()
-		load := table.NewBulkLoad(table.BulkLoadOptions{TemporaryDirectory: t.TempDir()}, unindexed.agents)
+		load := table.NewBulkLoad(table.BulkLoadOptions{JobID: jobtest.NewID(), TemporaryDirectory: t.TempDir()}, unindexed.agents)
 		defer load.Close()
 		lastKey := agentKey{Org: getOrg(orgCount)}
 		for number := range agentCount {

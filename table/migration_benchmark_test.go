@@ -16,6 +16,7 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/engine"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
 	"github.com/nuvola-fleet/ledger/internal/format/tree"
+	"github.com/nuvola-fleet/ledger/internal/lab/jobtest"
 	"github.com/nuvola-fleet/ledger/internal/read"
 	"github.com/nuvola-fleet/ledger/objectstore"
 	"github.com/nuvola-fleet/ledger/objectstore/faultstore"
@@ -81,7 +82,7 @@ func BenchmarkMigration(b *testing.B) {
 		runtime.GC()
 		mutex.Unlock()
 		b.Cleanup(store.Close)
-		load := table.NewBulkLoad(table.BulkLoadOptions{}, plans, s.agents)
+		load := table.NewBulkLoad(table.BulkLoadOptions{JobID: jobtest.NewID()}, plans, s.agents)
 		defer load.Close()
 		var stagers sync.WaitGroup
 		for first := range stagerCount {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/nuvola-fleet/ledger"
 	"github.com/nuvola-fleet/ledger/internal/base/config"
+	"github.com/nuvola-fleet/ledger/internal/lab/jobtest"
 	"github.com/nuvola-fleet/ledger/ledgertest"
 	"github.com/nuvola-fleet/ledger/table"
 )
@@ -18,7 +19,7 @@ func TestPageAcrossParentsReadsLeavesInParallel(t *testing.T) {
 	plans := table.NewTable[string, int]("plans", table.InGroup(Orgs))
 	for _, partitionCount := range []int{1, orgCount} {
 		synctest.Test(t, func(t *testing.T) {
-			d, load := deployment{t, ledgertest.NewDatabase(t)}, table.NewBulkLoad(table.BulkLoadOptions{}, plans, Configs)
+			d, load := deployment{t, ledgertest.NewDatabase(t)}, table.NewBulkLoad(table.BulkLoadOptions{JobID: jobtest.NewID()}, plans, Configs)
 			defer load.Close()
 			for org := range orgCount {
 				requireSuccess(t, plans.StageRecord(load, getOrg(org), org))

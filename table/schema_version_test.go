@@ -58,7 +58,7 @@ func TestSchemaVersionSurvivesCopies(t *testing.T) {
 		var export bytes.Buffer
 		requireResult(admin.ExportRecords(ctx, source, &export, admin.ExportOptions{}))(t)
 		database := ledgertest.NewDatabase(t)
-		requireResult(admin.ImportRecords(ctx, database.GetStore(), bytes.NewReader(export.Bytes()), admin.ImportOptions{}))(t)
+		requireResult(admin.ImportRecords(ctx, database.GetStore(), bytes.NewReader(export.Bytes()), admin.ImportOptions{JobID: jobtest.NewID()}))(t)
 		requireSeatVersion(t, database.OpenInstance().DB, 7)
 	})
 	t.Run("tenant move", func(t *testing.T) {
@@ -69,7 +69,7 @@ func TestSchemaVersionSurvivesCopies(t *testing.T) {
 		requireSeatVersion(t, db, 7)
 	})
 	t.Run("bulk load", func(t *testing.T) {
-		load, store := table.NewBulkLoad(table.BulkLoadOptions{}, seats), memstore.NewStore()
+		load, store := table.NewBulkLoad(table.BulkLoadOptions{JobID: jobtest.NewID()}, seats), memstore.NewStore()
 		defer load.Close()
 		requireSuccess(t, seats.StageRecord(load, "key", wideSeat{"a", "owner"}))
 		requireSuccess(t, load.CreateDatabase(ctx, store))

@@ -21,7 +21,7 @@ func restoreSnapshot(t *testing.T, db *ledger.DB, timestamp ledger.Timestamp) *l
 	var export bytes.Buffer
 	requireResult(admin.ExportRecords(t.Context(), db, &export, admin.ExportOptions{AsOf: timestamp}))(t)
 	restored := ledgertest.NewDatabase(t)
-	requireResult(admin.ImportRecords(t.Context(), restored.GetStore(), bytes.NewReader(export.Bytes()), admin.ImportOptions{}))(t)
+	requireResult(admin.ImportRecords(t.Context(), restored.GetStore(), bytes.NewReader(export.Bytes()), admin.ImportOptions{JobID: jobtest.NewID()}))(t)
 	return restored.OpenInstance().DB
 }
 

@@ -55,8 +55,9 @@ func newRestoreCommand() *cobra.Command {
 The database appears atomically, at the end.
 
 To finish sooner, run the same command in several processes, on any machines. They share the
-work, and each ends when the database exists. To resume an interrupted restore, run it again.`,
-		Example: `  ledger --store s3://fleet/restored restore s3://backups/fleet/week-01`,
+work, and each ends when the database exists. To resume an interrupted restore, run it again.
+All need the same --job.`,
+		Example: `  ledger --store s3://fleet/restored restore --job incident-42 s3://backups/fleet/week-01`,
 		Args:    requireOperands("URL"),
 		RunE: func(command *cobra.Command, operands []string) error {
 			source, err := openStoreURL(command, operands[0])
@@ -68,7 +69,7 @@ work, and each ends when the database exists. To resume an interrupted restore, 
 				return err
 			}
 			progress := newProgressPrinter(command)
-			options.OnProgress = progress.printProgress
+			options.JobID, options.OnProgress = getJobID(command), progress.printProgress
 			report, err := admin.RestoreDatabase(command.Context(), store, source, options)
 			if progress.eraseProgress(); err != nil {
 				return err
@@ -76,6 +77,7 @@ work, and each ends when the database exists. To resume an interrupted restore, 
 			return writeBackupReport(command, "Restored", report, printsJSON)
 		},
 	}
+	addRequiredJobFlag(command)
 	command.Flags().Var((*timestampFlag)(&options.Until), "until", "restore the last backup at or before this timestamp or RFC 3339 time")
 	addReportFlag(command, &printsJSON)
 	return command

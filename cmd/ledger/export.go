@@ -62,7 +62,8 @@ func newImportCommand() *cobra.Command {
 		Short: "Restore an export, or load records from JSON Lines",
 		Long: `Read an export, or lines such as {"key":"k","value":"v"} and {"key":"k","deleted":true},
 from FILE or standard input. Nothing is written unless every line is valid. To resume an
-interrupted import, run it again: each record is applied once.
+interrupted import, run it again with the same --job: each record is applied once.
+"ledger jobs cancel" reverts it instead.
 
 Sorted input, such as an export, builds a new database directly and keeps its timestamps.
 Other input, and any input to an existing database, is committed in batches with new
@@ -70,8 +71,8 @@ timestamps. It changes no existing value without --overwrite. Tables can only be
 to a store that has no database.
 
 Each INCREMENT is the output of "ledger export --since", and continues the file before it.`,
-		Example: `  ledger --store file:///srv/restored import backup.jsonl monday.jsonl tuesday.jsonl
-  gunzip -c org.jsonl.gz | ledger import`,
+		Example: `  ledger --store file:///srv/restored import --job ticket-4711 backup.jsonl monday.jsonl tuesday.jsonl
+  gunzip -c org.jsonl.gz | ledger import --job ticket-4712`,
 		Args: cobra.ArbitraryArgs,
 		RunE: func(command *cobra.Command, operands []string) error {
 			store, err := openStore(command)
@@ -92,7 +93,7 @@ Each INCREMENT is the output of "ledger export --since", and continues the file 
 				options.Increments = append(options.Increments, increment)
 			}
 			progress := newProgressPrinter(command)
-			options.OnProgress = progress.printProgress
+			options.JobID, options.OnProgress = getJobID(command), progress.printProgress
 			report, err := admin.ImportRecords(command.Context(), store, input, options)
 			if progress.eraseProgress(); err != nil {
 				return explainImportError(report, err)
@@ -100,7 +101,7 @@ Each INCREMENT is the output of "ledger export --since", and continues the file 
 			return writeImportReport(command.OutOrStdout(), report, printsJSON)
 		},
 	}
-	command.Flags().StringVar(&options.ID, "id", "", "distinguish this import from an earlier one of the same records, which otherwise is resumed")
+	addRequiredJobFlag(command)
 	command.Flags().BoolVar(&options.Overwrite, "overwrite", false, "replace and delete values that the database already has")
 	command.Flags().BoolVar(&options.SkipTables, "skip-tables", false, "leave out the records of tables")
 	addReportFlag(command, &printsJSON)
@@ -130,6 +131,8 @@ func explainImportError(report admin.ImportReport, err error) error {
 	switch {
 	case errors.Is(err, admin.ErrTablesNeedEmptyStore):
 		return fmt.Errorf("%w; nothing was changed; to import the other records, add --skip-tables", err)
+	case errors.Is(err, ledger.ErrJobIDReused) || errors.Is(err, ledger.ErrJobCanceled) || errors.Is(err, ledger.ErrJobSuperseded) || errors.Is(err, ledger.ErrUpgradePending):
+		return err
 	case errors.Is(err, ledger.ErrKeyExists):
 		return fmt.Errorf("%w; no existing value was changed; to replace existing values, add --overwrite", err)
 	case errors.Is(err, ledger.ErrInvalidArgument) || errors.Is(err, ledger.ErrTooLarge) || errors.Is(err, ledger.ErrNewerFormat):
@@ -148,7 +151,7 @@ func writeImportReport(output io.Writer, report admin.ImportReport, printsJSON b
 	summary := "Imported " + formatCount(report.RecordCount, "record")
 	switch {
 	case report.ResumedCount == report.RecordCount && report.RecordCount > 0:
-		summary = "These records were imported before, so nothing was changed. To apply them again, set a new --id"
+		summary = "These records were imported before, so nothing was changed. To apply them again, set a new --job"
 	case report.IsBulkLoad:
 		summary += " into a new database"
 	case report.ResumedCount > 0:

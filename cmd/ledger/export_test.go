@@ -8,11 +8,13 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/nuvola-fleet/ledger"
 	"github.com/nuvola-fleet/ledger/admin"
+	"github.com/nuvola-fleet/ledger/internal/lab/jobtest"
 	"github.com/nuvola-fleet/ledger/ledgertest"
 )
 
-func TestImportOfTruncatedInputDoesNotDenyItsCommits(t *testing.T) {
+func TestImportFinishesAfterTruncationOfItsInput(t *testing.T) {
 	database := ledgertest.NewDatabase(t)
 	db := database.OpenInstance()
 	var lines []byte
@@ -26,17 +28,20 @@ func TestImportOfTruncatedInputDoesNotDenyItsCommits(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer input.Close()
-	report, err := admin.ImportRecords(t.Context(), database.GetStore(), input, admin.ImportOptions{OnProgress: func(progress admin.Progress) {
+	report, err := admin.ImportRecords(t.Context(), database.GetStore(), input, admin.ImportOptions{JobID: jobtest.NewID(), OnProgress: func(progress admin.Progress) {
 		if progress.Unit == "records imported" {
 			if err := os.Truncate(path, int64(len(lines)-5)); err != nil {
 				t.Error(err)
 			}
 		}
 	}})
-	if _, readErr := db.GetValue(t.Context(), "00000"); err == nil || readErr != nil {
-		t.Fatalf("err=%v readErr=%v, expected a failure after the first batch", err, readErr)
+	if _, readErr := db.GetValue(t.Context(), "29999"); err != nil || readErr != nil || report.RecordCount != 30_000 {
+		t.Fatalf("report=%+v err=%v readErr=%v, expected all records of the checked input", report, err, readErr)
 	}
-	if message := explainImportError(report, err).Error(); strings.Contains(message, "nothing was changed") {
-		t.Errorf("message=%q, although a batch was committed", message)
+}
+
+func TestImportErrorAfterCheckDoesNotDenyCommits(t *testing.T) {
+	if message := explainImportError(admin.ImportReport{RecordCount: 1}, ledger.ErrTooLarge).Error(); strings.Contains(message, "nothing was changed") {
+		t.Errorf("message=%q, although a batch may have been committed", message)
 	}
 }

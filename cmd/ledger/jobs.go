@@ -3,8 +3,10 @@ package main
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"iter"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -12,6 +14,7 @@ import (
 	"github.com/nuvola-fleet/ledger"
 	"github.com/nuvola-fleet/ledger/admin"
 	"github.com/nuvola-fleet/ledger/internal/jobs"
+	"github.com/nuvola-fleet/ledger/objectstore"
 )
 
 const jobFlagName = "job"
@@ -44,9 +47,18 @@ func newJobsCommand() *cobra.Command {
 	var printsJSON bool
 	var options admin.ListJobsOptions
 	listJobs := func(command *cobra.Command, _ []string) error {
-		return runWithDatabase(command, func(db *ledger.DB) error {
+		err := runWithDatabase(command, func(db *ledger.DB) error {
 			return writeJobs(command, admin.ListJobs(command.Context(), db, options), printsJSON)
 		}, ledger.WithoutCreate())
+		return runWithLoads(command, err, func(_ objectstore.Store, loads []admin.Job) error {
+			return writeJobs(command, func(yield func(admin.Job, error) bool) {
+				for _, job := range loads {
+					if (options.IncludeFinished || job.State == admin.JobRunning) && !yield(job, nil) {
+						return
+					}
+				}
+			}, printsJSON)
+		})
 	}
 	command := &cobra.Command{
 		Use:   "jobs",
@@ -65,9 +77,22 @@ until it is resumed or canceled, or that command is repeated with the same --job
 		return &cobra.Command{
 			Use: name + " ID", Short: description, Args: requireOperands("ID"), ValidArgsFunction: cobra.NoFileCompletions,
 			RunE: func(command *cobra.Command, operands []string) error {
-				return runWithDatabase(command, func(db *ledger.DB) error {
-					return writeJobs(command, func(yield func(admin.Job, error) bool) { yield(run(command.Context(), db, operands[0])) }, printsJSON)
-				}, ledger.WithoutCreate())
+				writeJob := func(job admin.Job, err error) error {
+					return writeJobs(command, func(yield func(admin.Job, error) bool) { yield(job, err) }, printsJSON)
+				}
+				err := runWithDatabase(command, func(db *ledger.DB) error { return writeJob(run(command.Context(), db, operands[0])) }, ledger.WithoutCreate())
+				return runWithLoads(command, err, func(store objectstore.Store, loads []admin.Job) error {
+					switch index := slices.IndexFunc(loads, func(job admin.Job) bool { return job.ID == operands[0] }); {
+					case name == "cancel":
+						return writeJob(admin.CancelLoad(command.Context(), store, operands[0]))
+					case index < 0:
+						return fmt.Errorf("%w: no job has the ID %q", ledger.ErrNotFound, operands[0])
+					case name == "resume":
+						return fmt.Errorf("job %q of kind %s needs its input; repeat its command with the same --job", operands[0], loads[index].Kind)
+					default:
+						return writeJob(loads[index], nil)
+					}
+				})
 			},
 		}
 	}
@@ -77,6 +102,22 @@ until it is resumed or canceled, or that command is repeated with the same --job
 		newJobCommand("cancel", "Stop a tenant's deletion, or stop an import or restore and revert its writes", admin.CancelJob),
 	)
 	return command
+}
+
+// runWithLoads calls run if databaseErr says that the store has no database, and a job has begun to build one.
+func runWithLoads(command *cobra.Command, databaseErr error, run func(objectstore.Store, []admin.Job) error) error {
+	if !errors.Is(databaseErr, ledger.ErrDatabaseNotFound) {
+		return databaseErr
+	}
+	store, err := openStore(command)
+	if err != nil {
+		return err
+	}
+	loads, err := admin.ListLoads(command.Context(), store)
+	if err != nil || len(loads) == 0 {
+		return cmp.Or(err, databaseErr)
+	}
+	return run(store, loads)
 }
 
 func writeJobs(command *cobra.Command, listed iter.Seq2[admin.Job, error], printsJSON bool) error {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/nuvola-fleet/ledger/internal/base/failure"
 	"github.com/nuvola-fleet/ledger/internal/engine"
@@ -94,7 +95,7 @@ func (j *Job) supersedeImports(run *engine.Run) (hasMore bool, _ error) {
 	}
 	imports, err := readOverlappingJobs(run, importDefinitionPrefix, j.Scope)
 	for index, supersededCount := 0, 0; index < len(imports) && err == nil; index++ {
-		earlier := imports[index]
+		earlier, scope := imports[index], imports[index].Scope
 		switch earlier.Scope = earlier.Scope.SubtractSet(j.Scope); {
 		case supersededCount == maxPredecessorCount:
 			return true, nil
@@ -104,7 +105,29 @@ func (j *Job) supersedeImports(run *engine.Run) (hasMore bool, _ error) {
 			err = writeRecord(run.Transaction, earlier.Record)
 		case !j.Kind.IsErasure(): // An erasure leaves no value to return to, and its keys must not be stored.
 			err = earlier.writeDefinition(run.Transaction)
+		case earlier.Kind == KindImport:
+			earlier.Scope = removeBounds(scope, j.Scope)
+			err = earlier.writeDefinition(run.Transaction)
 		}
 	}
 	return false, err
+}
+
+// removeBounds widens the scope of a raw import, whose bounds are keys of its input, until none of them is in erased.
+func removeBounds(scope, erased keyrange.Set) keyrange.Set {
+	ranges := slices.Clone(scope)
+	for index, keys := range scope {
+		namespace := keyrange.ForPrefix(keys.Start[:1])
+		if erased.ContainsKey(keys.Start) {
+			if ranges[index].Start = namespace.Start; index > 0 {
+				ranges[index].Start = max(namespace.Start, scope[index-1].End)
+			}
+		}
+		if erased.ContainsKey(strings.TrimSuffix(keys.End, "\x00")) {
+			if ranges[index].End = namespace.End; index+1 < len(scope) {
+				ranges[index].End = min(namespace.End, scope[index+1].Start)
+			}
+		}
+	}
+	return keyrange.NewSet(ranges...)
 }

@@ -179,7 +179,7 @@ func TestFeedRefusesCursorThatIsAheadOfCopiedDatabase(t *testing.T) {
 }
 
 func TestFeedFromStartHasRecordsOfBulkLoad(t *testing.T) {
-	database, load := ledgertest.NewDatabase(t), table.NewBulkLoad(table.BulkLoadOptions{TemporaryDirectory: t.TempDir()}, members)
+	database, load := ledgertest.NewDatabase(t), table.NewBulkLoad(table.BulkLoadOptions{JobID: jobtest.NewID(), TemporaryDirectory: t.TempDir()}, members)
 	defer load.Close()
 	if err := errors.Join(members.StageRecord(load, memberKey{"acme", 1}, member{}), load.CreateDatabase(t.Context(), database.GetStore())); err != nil {
 		t.Fatal(err)

@@ -45,7 +45,7 @@ func (d *database) copyDatabase() *database {
 	var export bytes.Buffer
 	d.requireError(getError(admin.ExportRecords(d.t.Context(), d.db, &export, admin.ExportOptions{})), nil)
 	store := memstore.NewStore()
-	if report, err := admin.ImportRecords(d.t.Context(), store, bytes.NewReader(export.Bytes()), admin.ImportOptions{}); err != nil || !report.IsBulkLoad {
+	if report, err := admin.ImportRecords(d.t.Context(), store, bytes.NewReader(export.Bytes()), admin.ImportOptions{JobID: jobtest.NewID()}); err != nil || !report.IsBulkLoad {
 		d.t.Fatalf("report=%+v err=%v, expected a bulk load", report, err)
 	}
 	db, err := ledger.OpenDatabase(d.t.Context(), store)

@@ -109,7 +109,7 @@ func TestImportKeepsFloorFromKeysOfOtherPartitions(t *testing.T) {
 		d.requireError(d.followIdleKeys(position), nil)
 
 		store, imported := memstore.NewStore(), &database{t: t}
-		_, err = admin.ImportRecords(t.Context(), store, bytes.NewReader(export.Bytes()), admin.ImportOptions{})
+		_, err = admin.ImportRecords(t.Context(), store, bytes.NewReader(export.Bytes()), admin.ImportOptions{JobID: jobtest.NewID()})
 		d.requireError(err, nil)
 		imported.db, err = ledger.OpenDatabase(t.Context(), store)
 		d.requireError(err, nil)
@@ -169,7 +169,7 @@ func TestImportedFloorHasNoErasedStartKey(t *testing.T) {
 		_, err := admin.ExportRecords(t.Context(), d.db, &export, admin.ExportOptions{History: true})
 		d.requireError(err, nil)
 		store := memstore.NewStore()
-		_, err = admin.ImportRecords(t.Context(), store, bytes.NewReader(export.Bytes()), admin.ImportOptions{})
+		_, err = admin.ImportRecords(t.Context(), store, bytes.NewReader(export.Bytes()), admin.ImportOptions{JobID: jobtest.NewID()})
 		d.requireError(err, nil)
 		if report, err := remnants.SearchStore(t.Context(), store, secretPattern); err != nil || len(report.ObjectNames) > 0 {
 			t.Errorf("secrets=%v err=%v, expected none in the imported database", report.ObjectNames, err)

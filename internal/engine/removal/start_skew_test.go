@@ -165,7 +165,7 @@ func TestRemovalFollowsImportWithFutureTimestamp(t *testing.T) {
 				d := &database{Database: ledgertest.NewDatabase(t), t: t}
 				d.EnableStoreTime()
 				line := fmt.Sprintf(`{"key":"other","value":"","timestamp":%d}`, time.Now().Add(time.Hour).UnixMicro())
-				_, err := admin.ImportRecords(t.Context(), d.GetStore(), strings.NewReader(line), admin.ImportOptions{})
+				_, err := admin.ImportRecords(t.Context(), d.GetStore(), strings.NewReader(line), admin.ImportOptions{JobID: jobtest.NewID()})
 				d.requireError(err, nil)
 				d.db = d.openInstance().DB
 				d.putMember(stalledMember, member{Email: "earlier"})
@@ -230,7 +230,7 @@ func TestErasureDirectlyFollowsLoadAheadOfClock(t *testing.T) {
 		d := &database{Database: ledgertest.NewDatabase(t), t: t}
 		d.EnableStoreTime()
 		line := fmt.Sprintf(`{"key":"loaded","value":"","timestamp":%d}`, time.Now().Add(time.Second).UnixMicro())
-		_, err := admin.ImportRecords(t.Context(), d.GetStore(), strings.NewReader(line), admin.ImportOptions{})
+		_, err := admin.ImportRecords(t.Context(), d.GetStore(), strings.NewReader(line), admin.ImportOptions{JobID: jobtest.NewID()})
 		d.requireError(err, nil)
 		db := d.OpenInstance()
 		d.requireError(db.EraseKey(t.Context(), "loaded", jobtest.WithNewID()), nil)

@@ -92,7 +92,7 @@ func TestSecondImportOfRawAppendsReportsErasureAtSource(t *testing.T) {
 			copyRecords := func() {
 				var export bytes.Buffer
 				source.requireError(getError(admin.ExportRecords(t.Context(), source.db, &export, admin.ExportOptions{})), nil)
-				source.requireError(getError(admin.ImportRecords(t.Context(), destination.GetStore(), bytes.NewReader(export.Bytes()), admin.ImportOptions{})), nil)
+				source.requireError(getError(admin.ImportRecords(t.Context(), destination.GetStore(), bytes.NewReader(export.Bytes()), admin.ImportOptions{JobID: jobtest.NewID()})), nil)
 			}
 			firstKey := source.appendJob()
 			copyRecords()

@@ -28,7 +28,7 @@ func TestIncrementCarriesErasureOfTrimmedVersions(t *testing.T) {
 		_, err = admin.ExportRecords(ctx, d.db, &increment, admin.ExportOptions{History: true, Since: report.Timestamp})
 		d.requireError(err, nil)
 		restored := &database{Database: ledgertest.NewDatabase(t), t: t}
-		_, err = admin.ImportRecords(ctx, restored.GetStore(), bytes.NewReader(full.Bytes()), admin.ImportOptions{Increments: []io.ReadSeeker{bytes.NewReader(increment.Bytes())}})
+		_, err = admin.ImportRecords(ctx, restored.GetStore(), bytes.NewReader(full.Bytes()), admin.ImportOptions{JobID: jobtest.NewID(), Increments: []io.ReadSeeker{bytes.NewReader(increment.Bytes())}})
 		d.requireError(err, nil)
 		restored.requireSecretCount(0)
 		// A continuation has no trimmed floors, and the third release's import ignores them. Both need the erasure's floor.

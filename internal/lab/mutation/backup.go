@@ -5,8 +5,20 @@ var backupMutations = []Mutation{
 	{"resumed-backup-omits-later-commits", "admin", "TestBackupHasCommitThatPrecedesDelayedPassStart", []Edit{
 		{"admin/backup.go", `Timestamp >= lastCommit`, `Timestamp >= lastCommit*0`},
 	}},
+	{"import-copies-jobs", "admin", "TestOnlyRestoreOfWholeDatabaseTakesOverJobs", []Edit{
+		{"admin/import_spool.go", `isJobKey(record.Key) || `, ``},
+	}},
+	{"import-relies-on-unfinished-import", "admin", "TestCancellationKeepsValuesOfLaterImport", []Edit{
+		{"admin/import_conflict.go", `other.Kind == jobs.KindImport &&`, `false &&`},
+	}},
+	{"interrupted-import-keeps-erased-key", "admin", "TestOnlyErasureInItsScopeStopsImport", []Edit{
+		{"internal/jobs/overlap.go", `removeBounds(scope, j.Scope)`, `scope`},
+	}},
+	{"canceled-load-creates-database", "admin", "TestPausedLoadCreatesNoDatabaseAfterCancellation", []Edit{
+		{"internal/jobs/load/load.go", `err = job.updateRecord(ctx, func(stored *record) { stored.Result = result })`, `job.Result = result`},
+	}},
 	{"restore-ends-with-overtaken-pass", "admin", "TestResumedBackupPassesErasure", []Edit{
-		{"admin/restore.go", `!ends[index].Continues &&`, ``},
+		{"admin/restore.go", `isComplete[index] &&`, ``},
 	}},
 	{"read-only-rejection-from-cached-head", "admin", "TestCachedReadOnlyHeadRefusesNoLaterWrite", []Edit{
 		{"internal/format/head/read_only.go", ` || r == ReadOnlyRejection`, ``},
@@ -57,10 +69,12 @@ var backupMutations = []Mutation{
 		{"internal/transfer/batch.go", `err := sourceContext.Err(); err != nil`, `err := ctx.Err(); err != nil`},
 	}},
 	{"import-checks-conflicts-only-in-advance", "admin", "TestLiveImportKeepsValueCommittedAfterItsCheck", []Edit{
-		{"admin/import_commit.go", `if c.conflicts != nil {`, `if false {`},
+		{"admin/import_commit.go", `isInsertion := false
+	if !c.options.Overwrite {`, `isInsertion := false
+	if false {`},
 	}},
 	{"import-writes-before-conflict-check", "admin", "TestLiveImportChangesValuesOnlyWithOverwrite", []Edit{
-		{"admin/import_commit.go", `"records compared", c.checkBatch`, `"records compared", c.commitBatch`},
+		{"admin/import_commit.go", `, PrepareStart: c.checkConflicts`, ``},
 	}},
 	{"import-conflicts-with-refusal", "admin", "TestImportedIdempotencyRecordReplacesRefusal", []Edit{
 		{"admin/import_conflict.go", `txn.OutranksRecord(&record, current)`, `false`},

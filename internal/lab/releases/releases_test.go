@@ -190,7 +190,7 @@ func TestFormat2DatabaseWorksBeforeFinalization(t *testing.T) {
 
 func (f *fixture) importExport(increments ...io.ReadSeeker) *ledger.DB {
 	store := memstore.NewStore()
-	_, err := admin.ImportRecords(f.Context(), store, strings.NewReader(f.Export), admin.ImportOptions{Increments: increments})
+	_, err := admin.ImportRecords(f.Context(), store, strings.NewReader(f.Export), admin.ImportOptions{JobID: jobtest.NewID(), Increments: increments})
 	f.requireNoError(err)
 	return f.openDatabase(store)
 }
@@ -217,7 +217,7 @@ func TestTenantExportImports(t *testing.T) {
 
 func (f *fixture) restoreBackup(backup objectstore.Store) *ledger.DB {
 	store := memstore.NewStore()
-	_, err := admin.RestoreDatabase(f.Context(), store, backup, admin.RestoreOptions{})
+	_, err := admin.RestoreDatabase(f.Context(), store, backup, admin.RestoreOptions{JobID: jobtest.NewID()})
 	f.requireNoError(err)
 	return f.openDatabase(store)
 }

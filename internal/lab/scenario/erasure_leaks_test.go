@@ -82,7 +82,7 @@ func TestErasureCoversLoadsThatCreatedNoDatabase(t *testing.T) {
 		store := memstore.NewStore()
 		importValue := func(store objectstore.Store, value string) error {
 			input := `{"key":"a","value":"` + value + `"}` + "\n" + `{"key":"b","value":"kept"}`
-			_, err := admin.ImportRecords(t.Context(), store, strings.NewReader(input), admin.ImportOptions{})
+			_, err := admin.ImportRecords(t.Context(), store, strings.NewReader(input), admin.ImportOptions{JobID: jobtest.NewID()})
 			return err
 		}
 		interrupted := scenario.NewConnection(store)

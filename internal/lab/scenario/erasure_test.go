@@ -79,7 +79,7 @@ func TestErasedVersionsAreReportedAndSurviveExport(t *testing.T) {
 		requireErrorIs(c.t, err, ledger.ErrHistoryUnavailable)
 
 		store := memstore.NewStore()
-		_, err = admin.ImportRecords(c.t.Context(), store, strings.NewReader(c.exportHistory(0)), admin.ImportOptions{})
+		_, err = admin.ImportRecords(c.t.Context(), store, strings.NewReader(c.exportHistory(0)), admin.ImportOptions{JobID: jobtest.NewID()})
 		requireNoError(c.t, err)
 		for _, i := range []*instance{reader, newCluster(c.t, store).operator} {
 			requireEqual(c.t, "history", i.formatRemovals("a"), "erased,erased,erased,rotated")

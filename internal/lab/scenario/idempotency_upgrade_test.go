@@ -92,7 +92,7 @@ func (c *cluster) restoreExport(export string, isBulkLoad bool) *cluster {
 	if !isBulkLoad {
 		newCluster(c.t, store)
 	}
-	report, err := admin.ImportRecords(c.t.Context(), store, strings.NewReader(export), admin.ImportOptions{SkipTables: !isBulkLoad})
+	report, err := admin.ImportRecords(c.t.Context(), store, strings.NewReader(export), admin.ImportOptions{JobID: jobtest.NewID(), SkipTables: !isBulkLoad})
 	requireNoError(c.t, err)
 	requireEqual(c.t, "IsBulkLoad", report.IsBulkLoad, isBulkLoad)
 	return newCluster(c.t, store)
@@ -130,7 +130,7 @@ func TestImportedRefusalDoesNotReplaceIdempotencyRecord(t *testing.T) {
 			c.operator.requireFailure(errDeclined, declineCharge, options...)
 			export := c.exportRecords(false)
 			c.operator.requireUnusedKey(options...)
-			_, err := admin.ImportRecords(c.t.Context(), c.store, strings.NewReader(export), admin.ImportOptions{Overwrite: true})
+			_, err := admin.ImportRecords(c.t.Context(), c.store, strings.NewReader(export), admin.ImportOptions{JobID: jobtest.NewID(), Overwrite: true})
 			requireNoError(c.t, err)
 			c.operator.requireReplay("first", addCharge("again"), options...)
 		})

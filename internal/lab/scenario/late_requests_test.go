@@ -40,7 +40,7 @@ func TestLoadStoredAfterErasureIsRemoved(t *testing.T) {
 				store := memstore.NewStore()
 				importer := scenario.NewConnection(store)
 				upload := importer.FailRequests(matchObjectPut, objectstore.ErrRejected)
-				_, err := admin.ImportRecords(t.Context(), importer, strings.NewReader(`{"key":"a","value":"`+largeSecret+`"}`), admin.ImportOptions{})
+				_, err := admin.ImportRecords(t.Context(), importer, strings.NewReader(`{"key":"a","value":"`+largeSecret+`"}`), admin.ImportOptions{JobID: jobtest.NewID()})
 				requireErrorIs(t, err, objectstore.ErrRejected)
 				c := newCluster(t, store)
 				c.operator.commitValues("a=secret")

@@ -36,7 +36,7 @@ func TestIncrementThatReplacesDeletedLegacyRecordDeletesNothing(t *testing.T) {
 		requireNoError(c.t, err)
 		live := newCluster(c.t, memstore.NewStore())
 		live.operator.commitValues("b/imported=later")
-		options := admin.ImportOptions{SkipTables: true, Overwrite: true, Increments: []io.ReadSeeker{bytes.NewReader(increment.Bytes())}}
+		options := admin.ImportOptions{JobID: jobtest.NewID(), SkipTables: true, Overwrite: true, Increments: []io.ReadSeeker{bytes.NewReader(increment.Bytes())}}
 		_, err = admin.ImportRecords(c.t.Context(), live.store, bytes.NewReader(base.Bytes()), options)
 		requireNoError(c.t, err)
 		live.requireValues("b/imported=later")

@@ -11,6 +11,7 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/engine"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
+	"github.com/nuvola-fleet/ledger/internal/lab/jobtest"
 	"github.com/nuvola-fleet/ledger/internal/lab/scenario"
 	"github.com/nuvola-fleet/ledger/internal/migration"
 	"github.com/nuvola-fleet/ledger/internal/read"
@@ -27,7 +28,7 @@ func TestNoIncrementContinuesExportFromBeforeFinalization(t *testing.T) {
 		requireNoError(c.t, admin.FinalizeUpgrade(ctx, c.operator.DB))
 		_, err = admin.ExportRecords(ctx, c.operator.DB, &increment, admin.ExportOptions{Since: report.Timestamp})
 		requireNoError(c.t, err)
-		_, err = admin.ImportRecords(ctx, memstore.NewStore(), strings.NewReader(base.String()), admin.ImportOptions{Increments: []io.ReadSeeker{strings.NewReader(increment.String())}})
+		_, err = admin.ImportRecords(ctx, memstore.NewStore(), strings.NewReader(base.String()), admin.ImportOptions{JobID: jobtest.NewID(), Increments: []io.ReadSeeker{strings.NewReader(increment.String())}})
 		requireErrorIs(c.t, err, ledger.ErrInvalidArgument)
 	})
 }
@@ -61,7 +62,7 @@ func TestBackupOfLegacyDatabaseRestoresAndChangesNoObject(t *testing.T) {
 				}
 			})
 			restored := newClusterFrom(c.t, nil)
-			_, err := admin.RestoreDatabase(ctx, restored.store, destination, admin.RestoreOptions{})
+			_, err := admin.RestoreDatabase(ctx, restored.store, destination, admin.RestoreOptions{JobID: jobtest.NewID()})
 			requireNoError(c.t, err)
 			requireNoError(c.t, admin.FinalizeUpgrade(ctx, c.operator.DB))
 			requireEqual(c.t, "entries", restored.openInstance().scanDatabase(), c.operator.scanDatabase())

@@ -143,7 +143,7 @@ func TestIdleLegacyDatabaseKeepsItsFormatUntilUpgradeIsFinal(t *testing.T) {
 			for range 2 {
 				canary.requireFailure(ledger.ErrUpgradePending, putValues("b/plan=silver"))
 				_, gcErr := admin.CollectGarbage(ctx, canary.DB, admin.GCOptions{})
-				_, importErr := admin.ImportRecords(ctx, c.store, strings.NewReader(`{"key":"new","value":"1","legacy":true}`), admin.ImportOptions{})
+				_, importErr := admin.ImportRecords(ctx, c.store, strings.NewReader(`{"key":"new","value":"1","legacy":true}`), admin.ImportOptions{JobID: jobtest.NewID()})
 				for _, err := range []error{gcErr, importErr, canary.EraseKey(ctx, "b/plan", jobtest.WithNewID()), canary.ApplyRetention(ctx), admin.SetReadOnly(ctx, canary.DB, true)} {
 					requireErrorIs(c.t, err, ledger.ErrUpgradePending)
 				}

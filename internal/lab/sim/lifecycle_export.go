@@ -87,7 +87,7 @@ func (e *exporter) restoreChain(ctx context.Context, o *observation) (err error)
 	for _, increment := range e.chain[1:] {
 		increments = append(increments, bytes.NewReader(increment))
 	}
-	if _, err := admin.ImportRecords(ctx, store, bytes.NewReader(e.chain[0]), admin.ImportOptions{Increments: increments, DatabaseOptions: []ledger.Option{logger}}); err != nil {
+	if _, err := admin.ImportRecords(ctx, store, bytes.NewReader(e.chain[0]), admin.ImportOptions{JobID: "import", Increments: increments, DatabaseOptions: []ledger.Option{logger}}); err != nil {
 		return err
 	}
 	stored, err := remnants.SearchStore(ctx, store, valuePattern)

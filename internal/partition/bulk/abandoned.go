@@ -2,7 +2,6 @@ package bulk
 
 import (
 	"context"
-	"encoding/hex"
 	"errors"
 	"slices"
 
@@ -13,31 +12,6 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/storeio"
 	"github.com/nuvola-fleet/ledger/objectstore"
 )
-
-// RegisterLoad lets ReclaimAbandonedLoads find the objects of a load that is not a Load. It must precede their PUTs.
-// Every call for id returns the wall time of the first.
-func RegisterLoad(ctx context.Context, client *storeio.Client, id storeio.DatabaseID) (loadTime uint64, err error) {
-	name := RecordPrefix + hex.EncodeToString(id[:])
-	if err := storeRecord(ctx, client, name, id); err != nil {
-		return 0, err
-	}
-	record, err := readRecord(ctx, client, name)
-	return record.loadTime, err
-}
-
-// FindLoadTime returns the wall time at which the load that created the database id began, or 0 if no load created it.
-func FindLoadTime(ctx context.Context, client *storeio.Client, id storeio.DatabaseID) (uint64, error) {
-	records, err := client.ListObjects(ctx, RecordPrefix)
-	if err != nil {
-		return 0, err
-	}
-	for _, info := range records {
-		if record, err := readRecord(ctx, client, info.Name); err != nil || record.databaseID == id {
-			return record.loadTime, err
-		}
-	}
-	return 0, nil
-}
 
 // FindRestoreTimestamp returns the timestamp up to which a database may be a copy of another, or 0.
 // Without an origin it is the load time, because earlier releases store none for an export of the second release.
@@ -50,7 +24,8 @@ func FindRestoreTimestamp(ctx context.Context, client *storeio.Client, names sto
 	if err != nil || origin.Timestamp != 0 {
 		return origin.Timestamp, err
 	}
-	return FindLoadTime(ctx, client, names.ID)
+	record, err := FindRecord(ctx, client, names.ID)
+	return record.LoadTime, err
 }
 
 // ReclaimAbandonedLoads overwrites the objects of every load but the one that created the database
@@ -58,9 +33,9 @@ func FindRestoreTimestamp(ctx context.Context, client *storeio.Client, names sto
 func ReclaimAbandonedLoads(ctx context.Context, client *storeio.Client, currentID storeio.DatabaseID) error {
 	records, err := client.ListObjects(ctx, RecordPrefix)
 	for index := 0; err == nil && index < len(records); index++ {
-		var record loadRecord
-		if record, err = readRecord(ctx, client, records[index].Name); err == nil && record.databaseID != currentID {
-			err = reclaimLoad(ctx, client, record.databaseID, currentID)
+		var record Record
+		if record, err = ReadRecord(ctx, client, records[index].Name); err == nil && record.DatabaseID != currentID {
+			err = reclaimLoad(ctx, client, record.DatabaseID, currentID)
 		}
 	}
 	return err
@@ -75,6 +50,19 @@ func reclaimLoad(ctx context.Context, client *storeio.Client, loadID, currentID 
 	if storedID, err := directory.ReadDatabaseID(ctx, client); err != nil || storedID != currentID {
 		return err
 	}
+	return reclaimObjects(ctx, client, objects)
+}
+
+// ReclaimObjects overwrites the objects of l, which must be unable to create its database.
+func (l Load) ReclaimObjects(ctx context.Context) error {
+	objects, err := l.Client.ListObjects(ctx, l.GetNames().GetDatabasePrefix())
+	if err != nil {
+		return err
+	}
+	return reclaimObjects(ctx, l.Client, objects)
+}
+
+func reclaimObjects(ctx context.Context, client *storeio.Client, objects []objectstore.ObjectInfo) error {
 	objects = slices.DeleteFunc(objects, func(info objectstore.ObjectInfo) bool { return info.Size == 0 })
 	return background.RunParallel(ctx, len(objects), func(ctx context.Context, index int) error {
 		_, _, err := client.SwapObject(ctx, storeio.Swap{Name: objects[index].Name, ExpectedETag: objects[index].ETag})

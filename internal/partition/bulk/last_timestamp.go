@@ -51,6 +51,6 @@ func FindLastTimestamp(ctx context.Context, client *storeio.Client, names storei
 	if err != nil || len(stored) > 0 {
 		return slices.Max(append(stored, 0)), err
 	}
-	loadTime, err := FindLoadTime(ctx, client, names.ID)
-	return loadTime + loadTimeMargin, err
+	record, err := FindRecord(ctx, client, names.ID)
+	return record.LoadTime + loadTimeMargin, err
 }

@@ -6,7 +6,6 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
-	"slices"
 
 	"golang.org/x/sync/errgroup"
 
@@ -224,26 +223,9 @@ func (w *Writer) FinishPartition() error {
 		return err
 	}
 	name := w.names.GetHeadName(head.GetID(w.head.Keys.Start))
-	object, isOwn, err := w.client.SwapObject(w.ctx, storeio.Swap{Name: name, Body: head.EncodeHead(w.head)})
-	switch {
-	case err != nil || isOwn:
-		return err
-	case w.storedNames == nil:
+	_, isOwn, err := w.client.SwapObject(w.ctx, storeio.Swap{Name: name, Body: head.EncodeHead(w.head)})
+	if err == nil && !isOwn && w.storedNames == nil {
 		return fmt.Errorf("%w: the partition is already loaded", failure.ErrKeyExists)
 	}
-	return w.checkEarlierHead(object.Body)
-}
-
-// checkEarlierHead refuses the head of an attempt that had other versions, which the digest of an input does not exclude.
-// A head that has changed since its load belongs to a finished database.
-func (w *Writer) checkEarlierHead(body []byte) error {
-	stored, _, err := head.DecodeHead(w.head.Keys.Start, body)
-	if err != nil || stored.Revision != firstRevision {
-		return err
-	}
-	hasSameID := func(first, second tree.Pointer) bool { return first.ID == second.ID }
-	if !slices.EqualFunc(stored.LiveRoot, w.head.LiveRoot, hasSameID) || !slices.EqualFunc(stored.HistoryRoot, w.head.HistoryRoot, hasSameID) || !slices.Equal(stored.Live, w.head.Live) {
-		return fmt.Errorf("%w: an interrupted load has stored other versions here; repeat it with its own input and release, or load into an empty location", failure.ErrInvalidArgument)
-	}
-	return nil
+	return err
 }

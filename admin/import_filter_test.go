@@ -2,7 +2,6 @@ package admin_test
 
 import (
 	"encoding/base64"
-	"encoding/hex"
 	"errors"
 	"fmt"
 	"slices"
@@ -15,7 +14,6 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/engine"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
-	"github.com/nuvola-fleet/ledger/internal/format/tree"
 	"github.com/nuvola-fleet/ledger/internal/lab/scenario"
 	"github.com/nuvola-fleet/ledger/internal/partition/directory"
 	"github.com/nuvola-fleet/ledger/internal/read"
@@ -44,15 +42,13 @@ func formatBounds(prefix string) string {
 	return fmt.Sprintf(`"start_base64":%q,"end_base64":%q`, base64.StdEncoding.EncodeToString([]byte(keys.Start)), base64.StdEncoding.EncodeToString([]byte(keys.End)))
 }
 
-type progressCase struct {
+type filterCase struct {
 	files []string
-	// expectedProgress is the digest and the count that commit fa7faaa stores for files.
-	expectedProgress string
 	// expectedValues are the values that key "a" has had.
 	expectedValues []string
 }
 
-func listProgressCases() map[string]progressCase {
+func listFilterCases() map[string]filterCase {
 	appendKey := "log/@0000000000000002" + strings.Repeat("0", head.AppendSuffixSize-17)
 	withExpiry := formatExport(false, 0, formatValue("a", "current", 1),
 		`{"ledger_replaced_keys":{`+formatBounds(appendKey)+`,"timestamp":0},"removal":"expired","timestamp":3}`)
@@ -65,35 +61,26 @@ func listProgressCases() map[string]progressCase {
 	floor := `{"ledger_history_floor":{` + formatBounds("a") + `,"timestamp":50,`
 	const otherErasedKey = `{"ledger_erased_key":{"digest_base64":"AAAAAAAAAAAAAAAA","timestamp":50}}`
 	current := []string{"current"}
-	return map[string]progressCase{
-		"expiry":               {[]string{withExpiry}, "880563f918da7cc1e0c26a1606e49d6d3a7f336be6aa153e916aa347b4f7f4a7=1", current},
-		"replacedExpiry":       {[]string{withExpiry, formatExport(false, 100, formatReplaced("log/"))}, "880563f918da7cc1e0c26a1606e49d6d3a7f336be6aa153e916aa347b4f7f4a7=1", current},
-		"trim":                 {[]string{withHistory, formatExport(true, 100, floor+`"removal":1},"timestamp":1}`, otherErasedKey)}, "01a49afbb92885f35cf1741ecbe6dc6096739d968fb87608ff8f334bbf88a9e3=5", current},
-		"joinedErasure":        {[]string{withHistory, formatExport(true, 100, floor+`"removal":1,"offset":18446744073709551615}}`)}, "01a49afbb92885f35cf1741ecbe6dc6096739d968fb87608ff8f334bbf88a9e3=5", current},
-		"replacedErasure":      {[]string{withHistory, formatExport(true, 100, formatValue("a", "", 2), formatValue("a", "current", 3), floor+`"removal":2}}`, formatReplaced("a"))}, "a12046f890464ac005e2f5063dd0288dce186bac4d7a40cd95829b4710c020e8=2", current},
-		"deletedLegacyValue":   {[]string{withLegacyValue, legacyDeletion}, "0266071c447a764ef9bafabbd7b392638098b0d2f60a62b2fd5190c26fe8f132=2", current},
-		"replacedLegacyValue":  {[]string{withLegacyValue, legacyDeletion, formatExport(false, 200, formatReplaced("b"))}, "e385029598d81e75a3a1c3cbf65dc02f2ff0c9461b2cead27f5e77a09cb8bf68=2", current},
-		"historyWithoutFloors": {[]string{withHistory}, "01a49afbb92885f35cf1741ecbe6dc6096739d968fb87608ff8f334bbf88a9e3=5", []string{"ended", "", "current"}},
+	return map[string]filterCase{
+		"expiry":               {[]string{withExpiry}, current},
+		"replacedExpiry":       {[]string{withExpiry, formatExport(false, 100, formatReplaced("log/"))}, current},
+		"trim":                 {[]string{withHistory, formatExport(true, 100, floor+`"removal":1},"timestamp":1}`, otherErasedKey)}, current},
+		"joinedErasure":        {[]string{withHistory, formatExport(true, 100, floor+`"removal":1,"offset":18446744073709551615}}`)}, current},
+		"replacedErasure":      {[]string{withHistory, formatExport(true, 100, formatValue("a", "", 2), formatValue("a", "current", 3), floor+`"removal":2}}`, formatReplaced("a"))}, []string{"", "current"}},
+		"deletedLegacyValue":   {[]string{withLegacyValue, legacyDeletion}, current},
+		"replacedLegacyValue":  {[]string{withLegacyValue, legacyDeletion, formatExport(false, 200, formatReplaced("b"))}, current},
+		"historyWithoutFloors": {[]string{withHistory}, []string{"ended", "", "current"}},
 	}
 }
 
-func TestImportStoresProgressOfThirdRelease(t *testing.T) {
-	for name, testCase := range listProgressCases() {
+func TestLiveImportOmitsRemovedVersions(t *testing.T) {
+	for name, testCase := range listFilterCases() {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				store := memstore.NewStore()
 				db := openDatabase(t, store)
 				mustPutValue(t, db, "other", nil)
 				mustSucceed(t, importFiles(t.Context(), store, admin.ImportOptions{}, testCase.files...))
-				const prefix = keyrange.IdempotencyNamespace + "import/1/"
-				progress, scan := "", read.Scan{Keys: keyrange.ForPrefix(prefix), IncludesRecords: true}
-				mustSucceed(t, engine.UnwrapHandle(db).GetReader().ScanEntries(t.Context(), scan, read.Options{}, func(entry tree.Entry) bool {
-					progress += hex.EncodeToString([]byte(entry.Key[len(prefix):])) + "=" + entry.Value
-					return true
-				}))
-				if progress != testCase.expectedProgress {
-					t.Errorf("progress=%s, expected %s", progress, testCase.expectedProgress)
-				}
 				var values []string
 				for _, entry := range readHistory(t, db, "a") {
 					values = append(values, string(entry.Value))
@@ -104,32 +91,26 @@ func TestImportStoresProgressOfThirdRelease(t *testing.T) {
 				if history := readHistory(t, db, "ab"); len(history) > len(values) {
 					t.Errorf("the deleted key has the history %v, expected at most %d versions", history, len(values))
 				}
-
-				// Either release finds a bulk load by the name of this object.
-				store = memstore.NewStore()
-				mustSucceed(t, importFiles(t.Context(), store, admin.ImportOptions{}, testCase.files...))
-				digest, _, _ := strings.Cut(testCase.expectedProgress, "=")
-				mustSucceed(t, getError(store.GetObject(t.Context(), "imports/"+digest, "")))
 			})
 		})
 	}
 }
 
-// Both inputs have one digest. The first import has stored its heads, and no descriptor.
+// The inputs differ only in a trim. The first import has stored its heads, and no descriptor.
 func TestResumedBulkLoadKeepsNoHeadOfOtherRecords(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		store, files := memstore.NewStore(), listProgressCases()["trim"].files
+		store, files := memstore.NewStore(), listFilterCases()["trim"].files
 		interrupted := scenario.NewConnection(store)
 		interrupted.FailRequests(func(request scenario.Request) bool {
 			return request.Method == scenario.MethodPut && request.Name == directory.DescriptorName
 		}, objectstore.ErrRejected)
-		if err := importFiles(t.Context(), interrupted, admin.ImportOptions{}, files[0]); !errors.Is(err, objectstore.ErrRejected) {
+		if err := importFiles(t.Context(), interrupted, admin.ImportOptions{JobID: "load"}, files[0]); !errors.Is(err, objectstore.ErrRejected) {
 			t.Fatalf("err=%v, expected the refusal of the descriptor", err)
 		}
-		if err := importFiles(t.Context(), store, admin.ImportOptions{}, files...); !errors.Is(err, ledger.ErrInvalidArgument) {
+		if err := importFiles(t.Context(), store, admin.ImportOptions{JobID: "load"}, files...); !errors.Is(err, ledger.ErrJobIDReused) {
 			t.Fatalf("err=%v, expected a refusal of the heads that have the trimmed value", err)
 		}
-		mustSucceed(t, importFiles(t.Context(), store, admin.ImportOptions{}, files[0]))
+		mustSucceed(t, importFiles(t.Context(), store, admin.ImportOptions{JobID: "load"}, files[0]))
 	})
 }
 

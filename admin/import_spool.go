@@ -1,0 +1,104 @@
+package admin
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"strings"
+
+	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
+	"github.com/nuvola-fleet/ledger/internal/format/streams"
+	"github.com/nuvola-fleet/ledger/internal/format/tree"
+	"github.com/nuvola-fleet/ledger/internal/partition/bulk"
+	"github.com/nuvola-fleet/ledger/internal/read"
+	"github.com/nuvola-fleet/ledger/internal/transfer"
+	"github.com/nuvola-fleet/ledger/internal/txn"
+)
+
+const (
+	// maxScopeRangeCount keeps the definition of a job below the size limit of a value.
+	maxScopeRangeCount = 128
+	// legacyProgressPrefix starts the keys in which versions up to 0.4 counted the records of an import.
+	legacyProgressPrefix = keyrange.IdempotencyNamespace + "import/"
+)
+
+// importSpool has the records that an existing database gets. A change of the input cannot affect it. It is
+// sorted by key, so that a batch reads and rewrites a few adjacent leaves, and not one leaf for each record.
+type importSpool struct {
+	sorter      bulk.Sorter
+	recordCount int64
+	streams     transfer.StreamImport
+	// scope has all keys of sorter and streams.
+	scope           keyrange.Set
+	hasLegacyValues bool
+}
+
+// fillSpool reads the input for the last time.
+func (j *importJob) fillSpool(ctx context.Context, spool *importSpool) error {
+	spool.streams.ExportTimestamp = j.bounds.timestamp
+	var ranges []keyrange.Range
+	_, err := sortRecords(func(visit func(tree.Entry) error) (historyBounds, error) {
+		return j.bounds, j.rereadInput(ctx, func(record tree.Entry) error {
+			spool.streams.AddRecord(record)
+			record, isWritten := convertForExistingDatabase(record)
+			if !isWritten {
+				return nil
+			}
+			if ranges = append(ranges, keyrange.ForKey(strings.Clone(record.Key))); len(ranges) == 32*maxScopeRangeCount {
+				ranges = coarsenRanges(ranges)
+			}
+			spool.recordCount++
+			spool.hasLegacyValues = spool.hasLegacyValues || record.Flags&tree.FlagLegacyInsert != 0
+			return visit(record)
+		})
+	}, &spool.sorter)
+	spool.scope = coarsenRanges(append(ranges, spool.streams.GetKeys()...))
+	return err
+}
+
+// convertForExistingDatabase returns what an existing database gets of record. A job, a refusal, or any removal of an idempotency
+// record concerns calls to another database. A deleted legacy value must delete nothing, so it becomes a hidden key.
+func convertForExistingDatabase(record tree.Entry) (_ tree.Entry, isWritten bool) {
+	if bulk.IsDeletedLegacyValue(record) {
+		return tree.Entry{Key: read.GetDeletedLegacyKey(record.Key), Flags: tree.FlagLegacyInsert}, true
+	}
+	concernsSource := isJobKey(record.Key) || strings.HasPrefix(record.Key, legacyProgressPrefix) || record.IsTombstone() && txn.IsRecordKey(record.Key) || txn.IsRefusal(record)
+	return record, !concernsSource && record.Flags&flagDeletesNothing == 0 && !streams.IsMarkerKey(record.Key)
+}
+
+// coarsenRanges covers ranges with at most maxScopeRangeCount. It keeps the gaps whose bounds differ earliest, which lie between tenants or tables.
+func coarsenRanges(ranges []keyrange.Range) (coarse keyrange.Set) {
+	set := keyrange.NewSet(ranges...)
+	if len(set) <= maxScopeRangeCount {
+		return set
+	}
+	type gap struct{ nextIndex, separatorSize int }
+	gaps := make([]gap, len(set)-1)
+	for index := range gaps {
+		gaps[index] = gap{index + 1, len(keyrange.FindSeparator(set[index].End, set[index+1].Start))}
+	}
+	slices.SortStableFunc(gaps, func(first, second gap) int { return cmp.Compare(first.separatorSize, second.separatorSize) })
+	gaps = append(gaps[:maxScopeRangeCount-1], gap{nextIndex: len(set)})
+	slices.SortFunc(gaps, func(first, second gap) int { return cmp.Compare(first.nextIndex, second.nextIndex) })
+	startIndex := 0
+	for _, kept := range gaps {
+		coarse, startIndex = append(coarse, set[startIndex:kept.nextIndex].GetSpan()), kept.nextIndex
+	}
+	return coarse
+}
+
+func sortRecords(source recordSource, sorter *bulk.Sorter) (historyBounds, error) {
+	var run []tree.Entry
+	size := 0
+	bounds, err := source(func(entry tree.Entry) (err error) {
+		if run, size = append(run, entry), size+entry.GetSize(); size >= bulk.RunSize {
+			err = sorter.AddRun(run)
+			run, size = run[:0], 0
+		}
+		return err
+	})
+	if err != nil {
+		return bounds, err
+	}
+	return bounds, sorter.AddRun(run)
+}

@@ -1,0 +1,105 @@
+package bulk
+
+import (
+	"context"
+	"encoding/hex"
+
+	"github.com/nuvola-fleet/ledger/internal/base/failure"
+	"github.com/nuvola-fleet/ledger/internal/format/codec"
+	"github.com/nuvola-fleet/ledger/internal/partition/directory"
+	"github.com/nuvola-fleet/ledger/internal/storeio"
+	"github.com/nuvola-fleet/ledger/objectstore"
+)
+
+// RecordPrefix starts the name of the record of each load.
+const RecordPrefix = "imports/"
+
+// Record fixes the random choices of a load. Every attempt therefore writes the
+// same objects, and ReclaimAbandonedLoads finds them. It must precede their PUTs.
+type Record struct {
+	Name       string
+	DatabaseID storeio.DatabaseID
+	LoadTime   uint64
+	// Job is the state of the load's job. It is empty for a load plan, and up to version 0.4.
+	Job []byte
+	// Version is the storage format of the envelope.
+	Version int
+
+	eTag objectstore.ETag
+}
+
+func (r Record) encodeRecord() []byte {
+	var e codec.Encoder
+	e.PutFixed(r.DatabaseID[:])
+	if e.PutUint(r.LoadTime); len(r.Job) == 0 {
+		return codec.SealEnvelope(codec.KindImport, e.Bytes)
+	}
+	e.PutString(string(r.Job))
+	return codec.Envelope{Kind: codec.KindImport, Version: codec.FormatVersion}.SealPayload(e.Bytes)
+}
+
+func (r *Record) decodeRecord(object objectstore.Object) error {
+	d, err := codec.OpenEnvelope(codec.KindImport, object.Body)
+	if err == nil {
+		d.GetFixed(r.DatabaseID[:])
+		if r.LoadTime, r.Version, r.eTag = d.GetUint(), d.GetVersion(), object.ETag; r.Version > codec.BaseVersion {
+			r.Job = []byte(d.GetString())
+		}
+		err = d.FinishDecoding()
+	}
+	if err != nil {
+		return &failure.ObjectError{Name: r.Name, Err: err}
+	}
+	return nil
+}
+
+// ReadRecord returns objectstore.ErrNotFound if no record has name.
+func ReadRecord(ctx context.Context, client *storeio.Client, name string) (Record, error) {
+	record := Record{Name: name}
+	object, err := client.GetObject(ctx, name, objectstore.NoETag)
+	if err == nil {
+		err = record.decodeRecord(object)
+	}
+	return record, err
+}
+
+// CreateRecord stores a record with a new database ID, unless one has name.
+func CreateRecord(ctx context.Context, client *storeio.Client, name string, job []byte) error {
+	if err := directory.ProbeStore(ctx, client); err != nil {
+		return err
+	}
+	record := Record{LoadTime: client.Settings.GetWallMicros(), Job: job}
+	client.Settings.FillRandom(record.DatabaseID[:])
+	return client.CreateObject(ctx, name, record.encodeRecord())
+}
+
+// ReplaceJob stores job, unless the record has changed since r was read. Either way, r becomes the stored record.
+func (r *Record) ReplaceJob(ctx context.Context, client *storeio.Client, job []byte) error {
+	changed := Record{DatabaseID: r.DatabaseID, LoadTime: r.LoadTime, Job: job}
+	object, _, err := client.SwapObject(ctx, storeio.Swap{Name: r.Name, Body: changed.encodeRecord(), ExpectedETag: r.eTag})
+	if err != nil {
+		return err
+	}
+	return r.decodeRecord(object)
+}
+
+// RegisterLoad stores the record of a load whose caller has chosen id. Every call for id returns the wall time of the first.
+func RegisterLoad(ctx context.Context, client *storeio.Client, id storeio.DatabaseID) (loadTime uint64, err error) {
+	name := RecordPrefix + hex.EncodeToString(id[:])
+	if err := client.CreateObject(ctx, name, Record{DatabaseID: id, LoadTime: client.Settings.GetWallMicros()}.encodeRecord()); err != nil {
+		return 0, err
+	}
+	record, err := ReadRecord(ctx, client, name)
+	return record.LoadTime, err
+}
+
+// FindRecord returns the record of the load that created the database id, or the zero value.
+func FindRecord(ctx context.Context, client *storeio.Client, id storeio.DatabaseID) (Record, error) {
+	objects, err := client.ListObjects(ctx, RecordPrefix)
+	for _, object := range objects {
+		if record, err := ReadRecord(ctx, client, object.Name); err != nil || record.DatabaseID == id {
+			return record, err
+		}
+	}
+	return Record{}, err
+}
