@@ -78,7 +78,7 @@ func (x *exchange) finishExchange() {
 		x.cancel()
 		return
 	}
-	x.client.Tasks.StartGoroutine(func(ctx context.Context) {
+	x.client.Tasks.StartRequest(func() {
 		defer x.cancel()
 		x.timer.Reset(x.hedgeDelay + policy.RequestDrainTimeout)
 		defer x.timer.Stop()
@@ -87,7 +87,7 @@ func (x *exchange) finishExchange() {
 			case <-x.replies:
 			case <-x.timer.C:
 				return
-			case <-ctx.Done():
+			case <-x.client.Tasks.GetContext().Done():
 				return
 			}
 		}
@@ -102,7 +102,7 @@ func (x *exchange) sendRequest(counter telemetry.Counter, tracker *latencyTracke
 	}
 	x.client.Telemetry.CountEvent(counter)
 	x.client.unansweredSince.CompareAndSwap(0, int64(x.client.GetUptime()))
-	x.client.Tasks.StartGoroutine(func(context.Context) {
+	x.client.Tasks.StartRequest(func() {
 		ctx, cancel := context.WithTimeout(x.requestContext, policy.StoreRequestTimeout)
 		defer cancel()
 		sentAt := time.Now()

@@ -26,12 +26,16 @@ type Group struct {
 	closeDrained func()
 	// goroutinesEnded is signalled when goroutineCount reaches 0 after cancel.
 	goroutinesEnded sync.Cond
+
+	// jobs is unbuffered. idleWorkerCount goroutines are receiving from it, or are about to.
+	jobs            chan func()
+	idleWorkerCount atomic.Int64
 }
 
 // NewGroup returns an empty Group.
 func NewGroup() *Group {
 	ctx, cancel := context.WithCancel(context.Background())
-	group := &Group{ctx: ctx, cancel: cancel, draining: make(chan struct{}), drained: make(chan struct{})}
+	group := &Group{ctx: ctx, cancel: cancel, draining: make(chan struct{}), drained: make(chan struct{}), jobs: make(chan func())}
 	group.beginClose, group.closeDrained = sync.OnceFunc(func() { close(group.draining) }), sync.OnceFunc(func() { close(group.drained) })
 	group.goroutinesEnded.L = new(sync.Mutex)
 	return group
@@ -71,9 +75,38 @@ func (g *Group) endGoroutine() {
 	}
 }
 
+// maxIdleWorkerCount bounds the goroutines that keep their grown stack for a later job.
+const maxIdleWorkerCount = 16
+
+// startOnWorker is StartGoroutine that prefers a goroutine that has finished an earlier job.
+func (g *Group) startOnWorker(job func()) {
+	select {
+	case g.jobs <- job:
+	default:
+		g.StartGoroutine(func(context.Context) {
+			for ; job != nil; job = g.waitForJob() {
+				job()
+				job = nil // An idle worker retains nothing.
+			}
+		})
+	}
+}
+
+// waitForJob returns nil if the worker should end.
+func (g *Group) waitForJob() (job func()) {
+	defer g.idleWorkerCount.Add(-1)
+	if g.idleWorkerCount.Add(1) <= maxIdleWorkerCount {
+		select {
+		case job = <-g.jobs:
+		case <-g.ctx.Done():
+		}
+	}
+	return job
+}
+
 // StartRequest is StartGoroutine for work that sends a request. Its stack would otherwise be copied several times.
 func (g *Group) StartRequest(work func()) {
-	g.StartGoroutine(func(context.Context) {
+	g.startOnWorker(func() {
 		GrowStack[[10 << 10]byte]()
 		work()
 	})
@@ -82,9 +115,9 @@ func (g *Group) StartRequest(work func()) {
 // StartTask runs work, for at most timeout, and lets it finish during Close.
 func (g *Group) StartTask(timeout time.Duration, work func(ctx context.Context)) {
 	g.BeginTask()
-	g.StartGoroutine(func(ctx context.Context) {
+	g.startOnWorker(func() {
 		defer g.EndTask()
-		ctx, cancel := context.WithTimeout(ctx, timeout)
+		ctx, cancel := context.WithTimeout(g.ctx, timeout)
 		defer cancel()
 		work(ctx)
 	})
