@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/nuvola-fleet/ledger"
+	"github.com/nuvola-fleet/ledger/admin"
 	"github.com/nuvola-fleet/ledger/internal/lab/jobtest"
 	"github.com/nuvola-fleet/ledger/table"
 )
@@ -112,21 +113,29 @@ func TestRepeatedErasureOfHistoryRetainsVersionOfItsStart(t *testing.T) {
 }
 
 func TestConcurrentRestoreCopiesNoErasedEvent(t *testing.T) {
+	overlapCount := 0
 	for delay := time.Duration(0); delay < 2*time.Second && !t.Failed(); delay += 100 * time.Millisecond {
 		runInDatabase(t, func(t *testing.T, d *database) {
 			target, result := d.commitWrites(func(tx *ledger.Tx) { events.AppendRecord(tx, "acme", "secret@test") }), make(chan error, 1)
 			appended, err := events.LoadRange(t.Context(), d.db, table.Query{})
 			d.requireError(err, nil)
 			call := func(ctx context.Context, db *ledger.DB) error {
-				return events.EraseEvents(ctx, db, []table.Position{appended[0].Position}, jobtest.WithNewID())
+				return events.EraseEvents(ctx, db, []table.Position{appended[0].Position}, withStalledJobID)
 			}
 			go func() { result <- call(t.Context(), d.db) }()
 			time.Sleep(delay)
+			restorer := d.OpenInstance().DB
+			if job, _ := admin.GetJob(t.Context(), restorer, "stalled"); job.State == admin.JobRunning && len(d.searchStore().ObjectNames) > 0 {
+				overlapCount++
+			}
 			// The erasure may refuse the restore in several ways.
-			_ = d.restoreThrough(d.OpenInstance().DB, target, nil)
+			_ = d.restoreThrough(restorer, target, nil)
 			d.requireError(<-result, nil)
 			d.requireSecretCount(0)
 		})
+	}
+	if overlapCount == 0 {
+		t.Error("overlapCount=0, expected a restore between the deletion of the event and its purge")
 	}
 }
 

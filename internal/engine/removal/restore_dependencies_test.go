@@ -26,7 +26,18 @@ func TestErasureOfHistoryDuringRestoreKeepsHolder(t *testing.T) {
 				return err
 			}, nil, func() { time.Sleep(delay) })
 			d.requireError(members.EraseHistory(t.Context(), d.db, lastProfileKey, jobtest.WithNewID()), nil)
-			if err := resume(); !errors.Is(err, table.ErrParentChanged) && !errors.Is(err, ledger.ErrKeyExists) && !errors.Is(err, ledger.ErrHistoryUnavailable) {
+			err := resume()
+			if errors.Is(err, ledger.ErrJobSuperseded) {
+				d.requireJobs("stalled")
+				// A new job writes the rest, unless the holder must keep the email.
+				if _, err = d.restoreParent("acme", target, table.RestoreOptions{}); err == nil {
+					for id := range profileCount - 1 {
+						d.requireError(getError(membersByEmail.LoadRecord(t.Context(), d.db, fmt.Sprint("old", id))), nil)
+					}
+				} else {
+					d.requireError(err, ledger.ErrKeyExists)
+				}
+			} else if !errors.Is(err, ledger.ErrKeyExists) && !errors.Is(err, ledger.ErrHistoryUnavailable) {
 				d.expectReport(profileCount, 0, 0)(report, err)
 			}
 			d.requireIntact(profileCount)

@@ -14,12 +14,8 @@ const IndexEntryPrefix = keyrange.TableNamespace + "x"
 
 // EntryFilter selects the index entries whose record key has a prefix. It is the count of the elements that precede
 // the record key in an entry's key, as an unsigned varint, and then that prefix. The empty filter selects everything.
+// If the count is 0, the record key is the entry's value, which must be inline. Only versions up to 0.4 store a filter.
 type EntryFilter string
-
-// NewEntryFilter returns an EntryFilter. If elementCount is 0, the record key is the entry's value, which must be inline.
-func NewEntryFilter(elementCount int, recordKeyPrefix string) EntryFilter {
-	return EntryFilter(binary.AppendUvarint(nil, uint64(elementCount))) + EntryFilter(recordKeyPrefix)
-}
 
 // MatchesVersion reports whether f selects version, which has a value.
 func (f EntryFilter) MatchesVersion(version *tree.Entry) bool {

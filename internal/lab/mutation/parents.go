@@ -15,6 +15,9 @@ var ignoreJobState = []Edit{
 
 // parentMutations break the operations on one parent of a group, and incremental exports.
 var parentMutations = []Mutation{
+	{"range-deletion-ignores-filter", removalTests, "TestFilteredRangeDeletionDeletesOnlyEntriesOfItsParent", []Edit{
+		{"internal/format/head/deletion.go", `d.Filter.MatchesVersion(version)`, `true`},
+	}},
 	{"parent-operation-ignores-job-id", removalTests, "TestStalledParentOperationKeepsCommitAfterRepetition", restartEachCall},
 	{"simulated-parent-operation-resumes-unfenced", "internal/lab/sim", "TestTenants", ignoreJobState},
 	{"audited-parent-operation-resumes-unfenced", "cmd/ledger", "TestAuditOfMixedFleetHasNoViolation", ignoreJobState},
