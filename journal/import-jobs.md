@@ -43,3 +43,8 @@ An import copied the source's job records, so `ledger jobs resume` could run a c
 a backup, or one complete export in an empty location. There an unfinished erasure must stay visible.
 
 These options were compared by reasoning, and not measured.
+
+## A restore by version 0.1
+
+That version stored no floor, so `AsOf` a time before a restore without history silently lacked values. Finalization now adds a floor at the load time if the load's record has
+envelope version 1, some version precedes that time, and none had ended by then. An export with history in which no key ever changed looks the same, and gets a needless refusal.

@@ -31,6 +31,7 @@ var steps = []step{
 	{3, directory.StageMigrating, "rewrite the heads", (*upgrade).rewriteHeads},
 	{3, directory.StageMigrating, "rewrite the merged heads", (*upgrade).rewriteMergedHeads},
 	{3, directory.StageMigrating, "resolve the earlier intents", (*upgrade).resolveEarlierIntents},
+	{3, directory.StageMigrating, "add the floor of a restore by version 0.1", (*upgrade).addRestoreFloor},
 	{3, directory.StageActivating, "raise the format fence", (*upgrade).raiseFormatFence},
 }
 

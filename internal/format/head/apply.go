@@ -79,7 +79,7 @@ func (h *Head) isSatisfied(r *Request) bool {
 	case KindForget:
 		return h.LowWatermark > r.BaseRevision
 	case KindUpgradeFormat:
-		return h.HasCurrentFormat()
+		return h.HasCurrentFormat() && h.hasFloor(r.Edit.Compaction.Floor)
 	default:
 		return !h.needsCleanUp(r.Edit)
 	}
@@ -129,7 +129,7 @@ func (h *Head) ApplyRequest(ctx context.Context, r *Request, environment *Enviro
 	case KindForget:
 		h.forgetRequests(r, environment.WallTime)
 	case KindUpgradeFormat:
-		h.upgradeFormat(environment.WallTime)
+		h.applyUpgrade(r.Edit.Compaction.Floor, environment.WallTime)
 	case KindEraseStarts:
 		h.EraseStarts(r.Edit.ErasedStarts, environment.WallTime)
 	case KindCleanUp, kindCount:

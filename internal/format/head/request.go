@@ -44,6 +44,7 @@ const (
 	KindSetCoarse
 	KindSetFine
 	// KindUpgradeFormat gives the head codec.FormatVersion, and ends all requests and attempts that precede that.
+	// It also adds the floor of its Edit.Compaction.
 	KindUpgradeFormat
 	// KindEraseStarts removes the start keys of retired heads. It needs format 3.
 	KindEraseStarts

@@ -23,3 +23,18 @@ func (h *Head) endAttemptsBelow(watermark, wallTime uint64) {
 	h.Statuses = slices.DeleteFunc(h.Statuses, func(status Status) bool { return status.State == StatePending && status.BaseRevision < h.LowWatermark })
 	h.pruneRecords(wallTime)
 }
+
+// applyUpgrade applies a KindUpgradeFormat.
+func (h *Head) applyUpgrade(floor HistoryFloor, wallTime uint64) {
+	if !h.hasFloor(floor) {
+		h.RaiseHistoryFloors(HistoryFloors{floor})
+	}
+	if !h.HasCurrentFormat() {
+		h.upgradeFormat(wallTime)
+	}
+}
+
+// hasFloor reports whether floor is zero, lies outside h or is implied by one of its floors.
+func (h *Head) hasFloor(floor HistoryFloor) bool {
+	return floor.Timestamp == 0 || !floor.OverlapsRange(h.Keys) || slices.ContainsFunc(h.HistoryFloors, func(stored HistoryFloor) bool { return stored.impliesFloor(floor) })
+}
