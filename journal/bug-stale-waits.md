@@ -60,11 +60,15 @@ The subscription of the range then reported a change without replacing the view 
 
 **Fix.** The rule for several reads now also covers one read of a range (`TestWaitOnKeyAndItsRangeSeesChangeInRange`).
 
-## Open
+## Bursts of waits that read several partitions
 
-**A burst of waits that each read several partitions takes one round trip per 32 waits.** In an idle fleet, the last of 2,000 ends 5.4 s after their commit.
-The fix above did not help enough. By the code, each run validates with a request that follows its own reads, so no earlier confirmation can serve it.
-No further attempt was made. `TestBurstOfWaitsOnTwoPartitionsEndsWithinTwoSeconds` is the expected failure.
+**Cause.** Each run validated with a request that followed its own reads, and kept its slot meanwhile. In an idle fleet, the last of 2,000 waits ended 5.4 s after their commit.
+A read skips that second pass if all its results are older than its first request, but an absent key or a range never counted as old.
+
+**Fix.** A result without intents is at most as old as its revision. The notification has announced that revision, so the runs now share one confirmation of each head (`TestBurstOfWaitsOnTwoPartitionsEndsWithinTwoSeconds`).
+This does not help a wait that reads an absent key or a range in a head that changes all the time.
+
+## Open
 
 **An instance that stays short of CPU time serves its waits late, by over a minute.** Waits have the lowest priority. In the virtual run with 0.07 cores the CPU was saturated, and 73% of the lookups failed too.
 The bold real runs probably have the same cause: their faults leave no stale agent in virtual time, and the queue drained in the longer run. A CPU profile showed no dominant function.

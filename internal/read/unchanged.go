@@ -19,6 +19,14 @@ func getValidFrom(entry *tree.Entry) uint64 {
 	return entry.Revision
 }
 
+// findValidFrom returns a revision since which all reads of p have had their results. Without intents, that is at most the revision of p.
+func (p *pin) findValidFrom() uint64 {
+	if len(p.statuses) > 0 {
+		return p.validFrom
+	}
+	return min(p.validFrom, p.view.Revision)
+}
+
 // hasReadOnlyEarlierVersions reports whether every version that the session has read was stored before
 // its first request. Each was still the newest at a later time, so all were current when that request was sent.
 func (s *Session) hasReadOnlyEarlierVersions() bool {
@@ -28,6 +36,6 @@ func (s *Session) hasReadOnlyEarlierVersions() bool {
 	}
 	return !slices.ContainsFunc(s.pins, func(p *pin) bool {
 		revision, found := s.reader.Partitions.FindRevisionBefore(p.view.Keys, sequence)
-		return !found || p.validFrom > revision || len(p.observed) > 0
+		return !found || p.findValidFrom() > revision || len(p.observed) > 0
 	})
 }

@@ -21,7 +21,7 @@ var ownerMutations = []Mutation{
 		{"internal/txn/prewrite.go", `a.statusView, len(commit.Reads) > 0)`, `a.statusView, true)`},
 	}},
 	{"earlier-version-ignores-revision", scenarios, "TestReadOfLaterChangeTakesSecondPass", []Edit{
-		{"internal/read/unchanged.go", `p.validFrom > revision`, `revision == 0`},
+		{"internal/read/unchanged.go", `p.findValidFrom() > revision`, `revision == 0`},
 	}},
 	{"earlier-version-ignores-intent", scenarios, "TestReadOfLaterChangeTakesSecondPass", []Edit{
 		{"internal/read/unchanged.go", ` || len(p.observed) > 0`, ``},

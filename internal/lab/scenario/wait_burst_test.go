@@ -5,13 +5,11 @@ import (
 	"time"
 
 	"github.com/nuvola-fleet/ledger"
-	"github.com/nuvola-fleet/ledger/internal/lab/knownbug"
 )
 
 func TestBurstOfWaitsOnTwoPartitionsEndsWithinTwoSeconds(t *testing.T) {
 	const waitCount, maxDelay = 2000, 2 * time.Second
 	runScenario(t, threePartitions, func(c *cluster) {
-		bug := knownbug.ExpectFailure(c.t, "stale-waits")
 		owner, caller := c.openFleet(3).selectRoles("a", "b")
 		keys, results := formatKeys("a%04d", waitCount), make(chan error, waitCount)
 		for _, key := range keys {
@@ -29,7 +27,7 @@ func TestBurstOfWaitsOnTwoPartitionsEndsWithinTwoSeconds(t *testing.T) {
 			requireNoError(c.t, <-results)
 		}
 		if delay := time.Since(committedAt); delay > maxDelay {
-			bug.Errorf("the last wait ended %v after the commit, expected at most %v", delay, maxDelay)
+			c.t.Errorf("the last wait ended %v after the commit, expected at most %v", delay, maxDelay)
 		}
 	}, withFixedLayout)
 }
