@@ -9,6 +9,7 @@ import (
 	"github.com/nuvola-fleet/ledger"
 	"github.com/nuvola-fleet/ledger/internal/base/config"
 	"github.com/nuvola-fleet/ledger/internal/engine"
+	"github.com/nuvola-fleet/ledger/internal/engine/removal"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
 	"github.com/nuvola-fleet/ledger/internal/partition/directory"
 	"github.com/nuvola-fleet/ledger/internal/storeio"
@@ -159,6 +160,9 @@ func (j *backupJob) startPass(ctx context.Context, passIndex int) (start passSta
 	}
 	if start.Header, err = j.createHeader(ctx, ExportOptions{History: j.plan.History, Since: ledger.Timestamp(start.Header.Timestamp)}); err == nil {
 		start.ErasedKeys, err = listErasedKeys(ctx, j.engine, start.Header)
+	}
+	if err == nil {
+		start.ErasedParts, err = j.plan.listErasedParts(ctx, removal.NewRemover(j.engine))
 	}
 	if err == nil {
 		start.Lineage, err = loadEncodedLineage(ctx, j.engine)

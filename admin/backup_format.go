@@ -23,6 +23,8 @@ type backupStore struct{ client *storeio.Client }
 type passStart struct {
 	Header     exportHeader      `json:"header"`
 	ErasedKeys []exportErasedKey `json:"erased_keys,omitempty"`
+	// ErasedParts is the result of backupPlan.listErasedParts.
+	ErasedParts []int `json:"erased_parts,omitempty"`
 	// IsContinuation is exportPass.isContinuation. A call that joins such a pass may need another.
 	IsContinuation bool `json:"is_continuation,omitempty"`
 	// Lineage is the encoded directory.Lineage of the database.

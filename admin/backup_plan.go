@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 
 	"github.com/nuvola-fleet/ledger"
+	"github.com/nuvola-fleet/ledger/internal/engine/removal"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
 	"github.com/nuvola-fleet/ledger/internal/format/tree"
@@ -56,6 +57,33 @@ func (p backupPlan) getKeys(startIndex, endIndex int) keyrange.Range {
 		keys.End = string(p.Parts[endIndex].Start)
 	}
 	return keys
+}
+
+// listErasedParts returns the indexes of the parts that start a partition at a key that is derived from erased keys.
+func (p backupPlan) listErasedParts(ctx context.Context, remover removal.Remover) (indexes []int, _ error) {
+	var starts []string
+	partIndexes := map[string]int{}
+	for index, part := range p.Parts {
+		if start := string(part.Start); part.StartsPartition && index > 0 {
+			starts, partIndexes[start] = append(starts, start), index
+		}
+	}
+	erased, err := remover.SelectErasedStarts(ctx, starts)
+	for _, start := range erased {
+		indexes = append(indexes, partIndexes[start])
+	}
+	return indexes, err
+}
+
+// removeErasedStarts joins the partition that starts with each of erasedParts to its predecessor. No node stores the start of any other part.
+func (p backupPlan) removeErasedStarts(erasedParts []int) error {
+	for _, index := range erasedParts {
+		if index <= 0 || index >= len(p.Parts) {
+			return fmt.Errorf("%w: a pass of the backup lists the erased part %d, expected 1 to %d", ledger.ErrCorrupt, index, len(p.Parts)-1)
+		}
+		p.Parts[index].StartsPartition = false
+	}
+	return nil
 }
 
 // planParts divides each partition into parts of about equal size.

@@ -114,6 +114,9 @@ func (j *restoreJob) selectPasses(ctx context.Context, job *load.Job) (err error
 	j.header, j.erasedKeys = j.passes[len(j.passes)-1].Header, map[removal.KeyDigest]uint64{}
 	for _, start := range j.passes {
 		addErasedKeys(j.erasedKeys, start.ErasedKeys)
+		if err := j.plan.removeErasedStarts(start.ErasedParts); err != nil {
+			return err
+		}
 		if job.Ancestors == nil { // A pass that version 0.3 has started has none.
 			if job.Ancestors, err = directory.DecodeLineage(start.Lineage); err != nil {
 				return fmt.Errorf("the lineage of the backup: %w", err)

@@ -33,4 +33,16 @@ Nothing was timed. An erasure in a merged range reads all heads once more. One t
 A scan of exactly the prefix below a salted boundary reads two heads.
 
 The names of unsalted heads stay: those of earlier releases, and the boundaries that a caller gives a bulk load. Those boundaries can also stay as the bound of trimmed history.
-A restore builds the partitions of its backup's first pass, so it can bring back a start key that was erased since. Repeating the erasure of that range removes it.
+
+## Restores
+
+A backup fixes its parts in the first pass. A restore built the partitions of that pass, and so brought back start keys that had been erased since.
+
+| Option | Verdict |
+| --- | --- |
+| Repeat the erasures in the restored database | Not built. The key would be stored first |
+| Shorten each start key to one byte beyond the preceding key | Not built. Each part would need the last key of its predecessor, which another process restores |
+| Restore each part with an erased start in the task of its predecessor | Built, on the guess that leaves store the bounds of their part. They do not |
+| **Each pass lists the start keys that step 1 would select, by the floors of their heads. A restore joins those partitions** | Chosen. A pass reads every head once more, and one key for each start key inside an erased range |
+
+A pass that version 0.4 has started lists none, and the next pass of version 0.5 makes up for it. Both tests in `restored_start_keys_test.go` failed before.

@@ -63,11 +63,11 @@ func (r Remover) purgeStartKeys(ctx context.Context, purges []head.Purge, starts
 	return r.eraseStages(ctx, [][]head.Purge{stage})
 }
 
-// SelectErasedBounds returns those of bounds that an earlier erasure would have removed if they were start keys.
-func (r Remover) SelectErasedBounds(ctx context.Context, bounds []string) ([]string, error) {
+// SelectErasedStarts returns those of starts, which heads have had, that are derived from the keys of a completed purge.
+func (r Remover) SelectErasedStarts(ctx context.Context, starts []string) ([]string, error) {
 	freshness := r.partitions.RequireFresh()
-	return r.selectOrphanedStarts(ctx, bounds, func(ctx context.Context, bound string) (purges []head.Purge, _ error) {
-		for _, position := range []directory.Position{{Key: bound}, {Key: bound, IsBefore: true}} {
+	return r.selectOrphanedStarts(ctx, starts, func(ctx context.Context, start string) (purges []head.Purge, _ error) {
+		for _, position := range []directory.Position{{Key: start}, {Key: start, IsBefore: true}} {
 			view, err := r.partitions.LoadHeadAt(ctx, position, freshness)
 			if err != nil {
 				return nil, err

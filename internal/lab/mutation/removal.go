@@ -237,6 +237,9 @@ var removalMutations = []Mutation{
 	{"erasure-keeps-start-keys", removalTests, "TestErasureLeavesNoIdentifierInStartKeyOrObjectName", []Edit{
 		{"internal/format/head/retired.go", `p.Removal != RemovalErased ||`, `true ||`},
 	}},
+	{"restore-keeps-erased-start-keys", removalTests, "TestRestoreReturnsNoErasedStartKey", []Edit{
+		{"admin/backup_plan.go", `p.Parts[index].StartsPartition = false`, ``},
+	}},
 	{"instance-publishes-erased-start-key", removalTests, "TestErasureRemovesStartKeysOfRandomLayouts", []Edit{
 		{"internal/partition/directory/erase.go", `stored.revision < owner.stored.revision`, `true`},
 	}},

@@ -1,0 +1,70 @@
+package removal_test
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/nuvola-fleet/ledger"
+	"github.com/nuvola-fleet/ledger/admin"
+	"github.com/nuvola-fleet/ledger/internal/engine"
+	"github.com/nuvola-fleet/ledger/internal/format/head"
+	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
+	"github.com/nuvola-fleet/ledger/internal/format/tree"
+	"github.com/nuvola-fleet/ledger/internal/lab/jobtest"
+	"github.com/nuvola-fleet/ledger/internal/lab/remnants"
+	"github.com/nuvola-fleet/ledger/internal/read"
+	"github.com/nuvola-fleet/ledger/objectstore/memstore"
+)
+
+// checkRestoreAfterErasure takes a backup before and after erase, with and without history. It requires a sound restore without a secret.
+func checkRestoreAfterErasure(t *testing.T, prepare func(*database), erase func(*database) error, expectedKeyCount int) {
+	for _, hasHistory := range []bool{false, true} {
+		t.Run(fmt.Sprint("history=", hasHistory), func(t *testing.T) {
+			runInDatabase(t, func(t *testing.T, d *database) {
+				backup, restored, options := memstore.NewStore(), memstore.NewStore(), admin.BackupOptions{History: hasHistory}
+				prepare(d)
+				d.requireError(getError(admin.BackUpDatabase(t.Context(), d.db, backup, options)), nil)
+				d.requireError(erase(d), nil)
+				d.requireSecretCount(0)
+				d.requireError(getError(admin.BackUpDatabase(t.Context(), d.db, backup, options)), nil)
+				d.requireError(getError(admin.RestoreDatabase(t.Context(), restored, backup, admin.RestoreOptions{JobID: "restore"})), nil)
+				if found, err := remnants.SearchStore(t.Context(), restored, secretPattern); err != nil || len(found.ObjectNames) > 0 {
+					t.Errorf("secrets=%v err=%v, expected none", found.ObjectNames, err)
+				}
+				if report, err := admin.VerifyDatabase(t.Context(), restored, admin.VerifyOptions{}); err != nil || len(report.Faults) > 0 {
+					t.Errorf("faults=%v err=%v, expected none", report.Faults, err)
+				}
+				db, err := ledger.OpenDatabase(t.Context(), restored)
+				d.requireError(err, nil)
+				if entries, err := db.GetRange(t.Context(), ledger.Query{}); err != nil || len(entries) != expectedKeyCount {
+					t.Errorf("keyCount=%d err=%v, expected %d", len(entries), err, expectedKeyCount)
+				}
+				d.requireError(db.Close(t.Context()), nil)
+			}, withSmallNodes)
+		})
+	}
+}
+
+func TestRestoreReturnsNoErasedStartKey(t *testing.T) {
+	checkRestoreAfterErasure(t, func(d *database) {
+		for _, prefix := range []string{"team/1", "user/secret1@test", "user/secret2@test", "zone/1"} {
+			d.putDividedUser(prefix)
+		}
+	}, func(d *database) error { return eraseUsers(d.t.Context(), d.db) }, 4)
+}
+
+func TestRestoreReturnsNoErasedStartKeyOfIndex(t *testing.T) {
+	checkRestoreAfterErasure(t, func(d *database) {
+		d.putMember(memberKey{"acme", 1}, member{Email: "secret@test.example"})
+		d.putMember(memberKey{"acme", 2}, member{Email: "zoe"})
+		var entryKey string
+		scan := read.Scan{Keys: keyrange.ForPrefix(head.IndexEntryPrefix)}
+		d.requireError(engine.UnwrapHandle(d.db).GetReader().ScanEntries(d.t.Context(), scan, read.Options{}, func(entry tree.Entry) bool {
+			entryKey = entry.Key
+			return !secretPattern.MatchString(entryKey)
+		}), nil)
+		d.splitWithSalt(d.db, entryKey)
+	}, func(d *database) error {
+		return members.EraseRecord(d.t.Context(), d.db, memberKey{"acme", 1}, jobtest.WithNewID())
+	}, 0)
+}
