@@ -49,8 +49,8 @@ func WithPollInterval(interval time.Duration) Option {
 }
 
 // MergeFunction computes a key's next value for Tx.MergeValue. exists is false if
-// the key has none. An error fails the transaction with ErrConditionFailed. The
-// function must be pure and fast: it may run several times, in any instance that has it.
+// the key has none. After an error, the transaction fails with one that matches both it and ErrConditionFailed.
+// The function must be pure and fast: it may run several times, in any instance that has it.
 type MergeFunction func(value []byte, exists bool, operand []byte) ([]byte, error)
 
 // WithMergeFunction registers function. Changed behaviour needs a new version.

@@ -32,12 +32,16 @@ func (c *Counter[K]) AddValue(tx *ledger.Tx, key K, delta int64) {
 
 // AddBoundedValue is AddValue that also fails unless the sum is in [minimum, maximum].
 func (c *Counter[K]) AddBoundedValue(tx *ledger.Tx, key K, delta, minimum, maximum int64) {
-	state, records := indexing.GetWriteState(tx), c.listing.records
-	internalKey, err := records.encodeKey(key)
+	c.listing.records.addBoundedValue(tx, key, delta, minimum, maximum)
+}
+
+func (c *collection[K, V]) addBoundedValue(tx *ledger.Tx, key K, delta, minimum, maximum int64) {
+	state := indexing.GetWriteState(tx)
+	internalKey, err := c.encodeKey(key)
 	if err != nil {
 		state.Transaction.RecordError(err)
 		return
 	}
 	state.Transaction.AddWrite(head.Write{Operation: head.OperationAdd, Key: internalKey, Delta: delta, Minimum: minimum, Maximum: maximum})
-	state.CounterKeys = append(state.CounterKeys, indexing.CounterKey{Key: internalKey, Describe: records.describeRecord})
+	state.CounterKeys = append(state.CounterKeys, indexing.CounterKey{Key: internalKey, Describe: c.describeRecord})
 }

@@ -117,7 +117,7 @@ func (c indexQueryCodec) encodeTuple(elements tuple.Tuple, encodeElements func(t
 // BuildIndex is Index.BuildIndex for a declared index that the table has or, with options.RebuildDropped, has had.
 // It returns ledger.ErrNotFound if there is none called name, and ledger.ErrInvalidArgument for a function index.
 func (c *UntypedCollection) BuildIndex(ctx context.Context, db *ledger.DB, name string, options BuildOptions) error {
-	if err := c.requireTable(); err != nil {
+	if err := c.requireKind(KindTable); err != nil {
 		return err
 	}
 	e := engine.UnwrapHandle(db)
@@ -126,15 +126,8 @@ func (c *UntypedCollection) BuildIndex(ctx context.Context, db *ledger.DB, name 
 
 // VerifyIndexes is Table.VerifyIndexes for the declared indexes. It skips function indexes.
 func (c *UntypedCollection) VerifyIndexes(ctx context.Context, db *ledger.DB) (VerifyReport, error) {
-	if err := c.requireTable(); err != nil {
+	if err := c.requireKind(KindTable); err != nil {
 		return VerifyReport{}, err
 	}
-	return verifyIndexes(ctx, db, catalog.NewStoredDeclaration(c.Info), func(index *catalog.BoundIndex) bool { return index.Fields == nil })
-}
-
-func (c *UntypedCollection) requireTable() error {
-	if c.Info.Kind != KindTable {
-		return fmt.Errorf("%w: %q is a %s, and has no indexes", ledger.ErrInvalidArgument, c.Info.Name, c.Info.Kind)
-	}
-	return nil
+	return verifyIndexes(ctx, db, c.declaration, func(index *catalog.BoundIndex) bool { return index.Fields == nil })
 }

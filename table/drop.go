@@ -2,7 +2,6 @@ package table
 
 import (
 	"context"
-	"fmt"
 
 	"github.com/nuvola-fleet/ledger"
 	"github.com/nuvola-fleet/ledger/internal/catalog"
@@ -34,10 +33,10 @@ func (t *Table[K, V]) DropIndex(ctx context.Context, db *ledger.DB, name string,
 
 // DropIndex is Table.DropIndex for a collection of KindTable.
 func (c *UntypedCollection) DropIndex(ctx context.Context, db *ledger.DB, name string, options ...ledger.JobOption) error {
-	if c.Info.Kind != KindTable {
-		return fmt.Errorf("%w: %q is a %s, and has no indexes", ledger.ErrInvalidArgument, c.Info.Name, c.Info.Kind)
+	if err := c.requireKind(KindTable); err != nil {
+		return err
 	}
-	return dropIndex(ctx, db, catalog.NewStoredDeclaration(c.Info), name, options)
+	return dropIndex(ctx, db, c.declaration, name, options)
 }
 
 func dropIndex(ctx context.Context, db *ledger.DB, d *catalog.TableDeclaration, name string, options []ledger.JobOption) error {

@@ -71,7 +71,7 @@ func (l *Log[K, V]) EraseStream(ctx context.Context, db *ledger.DB, stream K, op
 
 // EraseEvents is Log.EraseEvents for a collection of KindLog.
 func (c *UntypedCollection) EraseEvents(ctx context.Context, db *ledger.DB, positions []Position, options ...ledger.JobOption) error {
-	if err := c.requireLog(); err != nil {
+	if err := c.requireKind(KindLog); err != nil {
 		return err
 	}
 	return (&Log[tuple.Tuple, []byte]{c.listing}).EraseEvents(ctx, db, positions, options...)
@@ -80,17 +80,10 @@ func (c *UntypedCollection) EraseEvents(ctx context.Context, db *ledger.DB, posi
 // EraseStream is Log.EraseStream for a collection of KindLog.
 func (c *UntypedCollection) EraseStream(ctx context.Context, db *ledger.DB, stream tuple.Tuple, options ...ledger.JobOption) error {
 	keys := untypedKeys(c.Info.KeyTypes)
-	if err := cmp.Or(c.requireLog(), keys.checkKey(stream)); err != nil {
+	if err := cmp.Or(c.requireKind(KindLog), keys.checkKey(stream)); err != nil {
 		return err
 	}
 	return removePrefix(ctx, db, c.listing.records.MakeKey(keys.EncodeKey(stream)), jobs.KindEraseStream, options)
-}
-
-func (c *UntypedCollection) requireLog() error {
-	if c.Info.Kind != KindLog {
-		return fmt.Errorf("%w: %q is a %s, and has no events", ledger.ErrInvalidArgument, c.Info.Name, c.Info.Kind)
-	}
-	return nil
 }
 
 // DeleteParent deletes the records, index entries, events and counters that parent has at the start of the job. Their histories

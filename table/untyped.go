@@ -15,12 +15,14 @@ import (
 // UntypedRecord has a key as tuple.DecodeTuple returns it, and a value as its codec stored it.
 type UntypedRecord = Record[tuple.Tuple, []byte]
 
-// UntypedCollection reads a table, log or counter without its Go types. A log has no
+// UntypedCollection reads and writes a table, log or counter without its Go types. A log has no
 // reads by key: select a stream with Query.Prefix. It is safe for concurrent use.
 type UntypedCollection struct {
 	pointReads[tuple.Tuple, []byte]
 	listing[tuple.Tuple, []byte]
 	Info CollectionInfo
+	// declaration is nil except in a table.
+	declaration *catalog.TableDeclaration
 }
 
 // UntypedIndex lists the records of an UntypedCollection in the order of one of its indexes.
@@ -66,7 +68,11 @@ func NewUntypedCollection(info CollectionInfo) *UntypedCollection {
 			return fmt.Errorf("%w: %q is a log, whose events can only be scanned", ledger.ErrInvalidArgument, info.Name)
 		}
 	}
-	return &UntypedCollection{pointReads[tuple.Tuple, []byte]{records}, newListing(records), info}
+	c := &UntypedCollection{pointReads: pointReads[tuple.Tuple, []byte]{records}, listing: newListing(records), Info: info}
+	if info.Kind == KindTable {
+		c.declaration = newWritableDeclaration(info)
+	}
+	return c
 }
 
 // GetIndex returns the index of c.Info that has name, or ledger.ErrNotFound.
@@ -87,7 +93,7 @@ func (c *UntypedCollection) findIndex(name string, isAggregate bool) (*catalog.I
 		}
 		return nil, IndexInfo{}, fmt.Errorf("%w: %s %q has no %s %q", ledger.ErrNotFound, c.Info.Kind, c.Info.Name, kind, name)
 	}
-	return catalog.NewStoredDeclaration(c.Info).GetIndexes()[position], c.Info.Indexes[position], nil
+	return c.declaration.GetIndexes()[position], c.Info.Indexes[position], nil
 }
 
 // untypedKeys is the keyCodec of tuples with these element types.

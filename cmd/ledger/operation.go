@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"math"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -26,12 +27,18 @@ const (
 	operationCompareAndSet operationKind = "compare-and-set"
 )
 
+func parseOperationKind(text string) operationKind {
+	return operationKind(strings.ReplaceAll(strings.ToLower(strings.TrimSpace(text)), "_", "-"))
+}
+
 // operation is one write of a transaction.
 type operation struct {
 	kind operationKind
 	// key is the prefix of an append.
 	key, value, expected    string
 	delta, minimum, maximum int64
+	// target is nil for a raw key. Otherwise key only identifies it.
+	target *recordTarget
 }
 
 func newOperation(kind operationKind) operation {
@@ -57,7 +64,10 @@ func (o operation) validateFields() error {
 	return nil
 }
 
-func (o operation) addToTransaction(tx *ledger.Tx) {
+func (o operation) addToTransaction(tx *ledger.Tx) error {
+	if o.target != nil {
+		return o.target.addToTransaction(tx, o)
+	}
 	switch o.kind {
 	case operationPut:
 		tx.PutValue(o.key, []byte(o.value))
@@ -72,12 +82,16 @@ func (o operation) addToTransaction(tx *ledger.Tx) {
 	case operationCompareAndSet:
 		tx.CompareAndSetValue(o.key, []byte(o.expected), []byte(o.value))
 	}
+	return nil
 }
 
 // encodeOperations identifies a transaction however its input was spelled. Idempotency
 // records store a digest of the result, so the encoding must not change.
 func encodeOperations(operations []operation) (encoded []byte) {
 	for _, o := range operations {
+		if o.target != nil {
+			encoded = append(encoded, "table "...)
+		}
 		for _, field := range []string{string(o.kind), o.key, o.value, o.expected} {
 			encoded = fmt.Appendf(encoded, "%d:%s", len(field), field)
 		}
@@ -88,11 +102,21 @@ func encodeOperations(operations []operation) (encoded []byte) {
 	return encoded
 }
 
-// readOperations reads one transaction. It stops at the first line that is invalid or exceeds a limit.
-func readOperations(input io.Reader) (operations []operation, err error) {
+// operationParser is a pointer to one line of a transaction.
+type operationParser[Line any] interface {
+	*Line
+	parseOperation() (operation, error)
+}
+
+func readOperations(input io.Reader) ([]operation, error) {
+	return readTransaction[operationLine](input)
+}
+
+// readTransaction reads one transaction. It stops at the first line that is invalid or exceeds a limit.
+func readTransaction[Line any, Parser operationParser[Line]](input io.Reader) (operations []operation, err error) {
 	size := 0
-	err = jsonl.ReadLines(input, func(line *operationLine) error {
-		parsed, err := line.parseOperation()
+	err = jsonl.ReadLines(input, func(line *Line) error {
+		parsed, err := Parser(line).parseOperation()
 		if err != nil {
 			return err
 		}
@@ -125,17 +149,21 @@ type operationLine struct {
 
 // CheckNullField refuses a null condition, which would otherwise make the write unconditional.
 func (*operationLine) CheckNullField(name string) error {
-	switch {
-	case strings.EqualFold(name, "expected"), strings.EqualFold(name, "expected_base64"):
+	if strings.EqualFold(name, "expected") || strings.EqualFold(name, "expected_base64") {
 		return fmt.Errorf(`field %q is null; omit it, or use "op":"insert" to require that the key is absent`, name)
-	case strings.EqualFold(name, "min"), strings.EqualFold(name, "max"):
+	}
+	return refuseNullField(name, "min", "max")
+}
+
+func refuseNullField(name string, integerNames ...string) error {
+	if slices.Contains(integerNames, strings.ToLower(name)) {
 		return fmt.Errorf("field %q is null; give an integer, or omit it for no bound", name)
 	}
 	return nil
 }
 
 func (l *operationLine) parseOperation() (operation, error) {
-	parsed := newOperation(operationKind(strings.ReplaceAll(strings.ToLower(strings.TrimSpace(l.Op)), "_", "-")))
+	parsed := newOperation(parseOperationKind(l.Op))
 	var keyErr, fieldErr error
 	parsed.key, keyErr = jsonl.DecodeBytes("key", l.Key, l.KeyBase64)
 	hasValue := l.Value != nil || l.ValueBase64 != nil

@@ -18,14 +18,15 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/engine/removal"
 	"github.com/nuvola-fleet/ledger/internal/transfer"
 	"github.com/nuvola-fleet/ledger/table"
+	"github.com/nuvola-fleet/ledger/tuple"
 )
 
 func newTableCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:     "table",
 		GroupID: dataGroupID,
-		Short:   "Read tables, logs and counters, and manage tenants, from the stored schema",
-		Long: `Read the tables, logs and counters of package table, without their Go types.
+		Short:   "Read and write tables, logs and counters, and manage tenants, from the stored schema",
+		Long: `Read and write the tables, logs and counters of package table, without their Go types.
 
 A key or an index value is one argument for each element. Bytes are hexadecimal, and a
 time is in RFC 3339. A string that starts with a double quote is a Go string literal.`,
@@ -35,6 +36,8 @@ time is in RFC 3339. A string that starts with a double quote is a Go string lit
 	}
 	command.AddGroup(&cobra.Group{ID: dataGroupID, Title: "Commands:"})
 	command.AddCommand(newTableListCommand(), newTableGetCommand(), newTableScanCommand(), newTableLookupCommand(), newTableHistoryCommand(), newTableExportCommand())
+	command.AddCommand(newTableCountCommand(), newTableTotalsCommand())
+	command.AddCommand(listTableWriteCommands()...)
 	command.AddCommand(newTableEraseCommand(), newTableEraseParentCommand(), newTableDropIndexCommand())
 	command.AddCommand(newTableBuildIndexCommand(), newTableVerifyCommand())
 	command.AddCommand(newTableExportParentCommand(), newTableImportParentCommand(), newTableRestoreParentCommand(), newTableDeleteParentCommand())
@@ -139,8 +142,26 @@ func newTableGetCommand() *cobra.Command {
 
 // recordSource is the listings that a collection and an index have in common.
 type recordSource interface {
+	CountRange(context.Context, *ledger.DB, table.Query, ...ledger.ReadOption) (int64, error)
 	LoadRange(context.Context, *ledger.DB, table.Query, ...ledger.ReadOption) ([]table.UntypedRecord, error)
 	ScanRecords(context.Context, *ledger.DB, table.Query, ...ledger.ReadOption) iter.Seq2[table.UntypedRecord, error]
+}
+
+// selectRecords returns collection or, if indexName is set, its index, with elements as a prefix of that.
+func selectRecords(command *cobra.Command, db *ledger.DB, collection *table.UntypedCollection, indexName string, elements []string, options []ledger.ReadOption) (recordSource, tuple.Tuple, error) {
+	source, types := recordSource(collection), collection.Info.KeyTypes
+	if indexName != "" {
+		index, err := getIndex(collection, indexName)
+		if err != nil {
+			return nil, nil, err
+		}
+		source, types = index, index.Info.GetValueTypes()
+	}
+	prefix, err := parsePrefix(elements, types)
+	if err != nil {
+		return nil, nil, err
+	}
+	return source, prefix, resolveFloats(command, db, source, prefix, options...)
 }
 
 // listRecords chooses between a page and a scan as listEntries does.
@@ -163,18 +184,8 @@ func newTableScanCommand() *cobra.Command {
   ledger table scan orgs/members --index email --json
   ledger table scan orgs/audit acme --since 2026-12-31T09:00:00Z --until 2026-12-31T10:00:00Z`,
 	}, &printsJSON, nil, func(command *cobra.Command, db *ledger.DB, collection *table.UntypedCollection, elements []string) (err error) {
-		source, types := recordSource(collection), collection.Info.KeyTypes
-		if indexName != "" {
-			index, err := getIndex(collection, indexName)
-			if err != nil {
-				return err
-			}
-			source, types = index, index.Info.GetValueTypes()
-		}
-		if query.Prefix, err = parsePrefix(elements, types); err != nil {
-			return err
-		}
-		if err := resolveFloats(command, db, source, query.Prefix, asOf.getReadOptions()...); err != nil {
+		var source recordSource
+		if source, query.Prefix, err = selectRecords(command, db, collection, indexName, elements, asOf.getReadOptions()); err != nil {
 			return err
 		}
 		return writeRecords(command.OutOrStdout(), listRecords(command.Context(), db, source, query, asOf.getReadOptions()), collection.Info.Kind, printsJSON)

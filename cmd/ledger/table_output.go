@@ -90,6 +90,8 @@ func writeCollections(output io.Writer, collections []table.CollectionInfo, prin
 			kind := "index"
 			if index.IsUnique() {
 				kind = "unique index"
+			} else if index.IsAggregate() {
+				kind = "count or sum"
 			}
 			rows = append(rows, fmt.Sprintf("  %s\t%s, %s\t%s", index.Name, kind, index.State, formatTypes(index.GetValueTypes())))
 		}

@@ -36,17 +36,26 @@ func newWriteCommand(command *cobra.Command, getOperations func(command *cobra.C
 		if err != nil {
 			return err
 		}
-		var options []ledger.TransactionOption
-		if idempotencyKey != "" {
-			options = append(options, ledger.WithIdempotencyKey(idempotencyKey), ledger.WithRequestDigest(encodeOperations(operations)))
-		}
-		if isKeyReusable {
-			options = append(options, ledger.WithReusableKey())
+		var databaseOptions []ledger.Option
+		if operations[0].target != nil {
+			databaseOptions = append(databaseOptions, ledger.WithoutCreate())
 		}
 		return runWithDatabase(command, func(db *ledger.DB) error {
+			if err := bindTargets(command, db, operations); err != nil {
+				return err
+			}
+			var options []ledger.TransactionOption
+			if idempotencyKey != "" {
+				options = append(options, ledger.WithIdempotencyKey(idempotencyKey), ledger.WithRequestDigest(encodeOperations(operations)))
+			}
+			if isKeyReusable {
+				options = append(options, ledger.WithReusableKey())
+			}
 			commit, err := db.RunTransaction(command.Context(), func(tx *ledger.Tx) error {
 				for _, write := range operations {
-					write.addToTransaction(tx)
+					if err := write.addToTransaction(tx); err != nil {
+						return err
+					}
 				}
 				return nil
 			}, options...)
@@ -54,7 +63,7 @@ func newWriteCommand(command *cobra.Command, getOperations func(command *cobra.C
 				return explainCommitError(err)
 			}
 			return writeCommit(command.OutOrStdout(), commit, operations, printsJSON)
-		})
+		}, databaseOptions...)
 	}
 	return newDataCommand(command, &printsJSON)
 }
@@ -80,7 +89,7 @@ func writeCommit(output io.Writer, commit ledger.Commit, operations []operation,
 		text = "already " + text
 	}
 	for _, write := range operations {
-		if write.kind == operationAppend {
+		if write.kind == operationAppend && write.target == nil {
 			key := commit.GetAppendKey(write.key, len(record.Appended))
 			record.Appended = append(record.Appended, newKeyFields(key))
 			text += "appended " + formatBytes(key) + "\n"
@@ -102,7 +111,7 @@ func writeCommit(output io.Writer, commit ledger.Commit, operations []operation,
 // newValueCommand completes a command with the operands KEY and VALUE, whose operation is a copy of template.
 func newValueCommand(command *cobra.Command, keyName string, template *operation) *cobra.Command {
 	var valuePath string
-	command.Flags().StringVar(&valuePath, "value-file", "", "read the exact bytes of the value from `FILE`, or from standard input if it is -")
+	addValueFileFlag(command, &valuePath)
 	command.Args = func(command *cobra.Command, operands []string) error {
 		if valuePath != "" {
 			return requireOperands(keyName)(command, operands)
@@ -115,15 +124,23 @@ func newValueCommand(command *cobra.Command, keyName string, template *operation
 			write.value = operands[1]
 			return validateOperands(write)
 		}
-		value, err := readInput(command, valuePath, func(input io.Reader) ([]byte, error) {
-			return io.ReadAll(io.LimitReader(input, ledger.MaxValueSize+1))
-		})
-		if err != nil {
+		var err error
+		if write.value, err = readValueFile(command, valuePath); err != nil {
 			return nil, err
 		}
-		write.value = string(value)
 		return validateOperands(write)
 	})
+}
+
+func addValueFileFlag(command *cobra.Command, path *string) {
+	command.Flags().StringVar(path, "value-file", "", "read the exact bytes of the value from `FILE`, or from standard input if it is -")
+}
+
+func readValueFile(command *cobra.Command, path string) (string, error) {
+	value, err := readInput(command, path, func(input io.Reader) ([]byte, error) {
+		return io.ReadAll(io.LimitReader(input, ledger.MaxValueSize+1))
+	})
+	return string(value), err
 }
 
 func validateOperands(write operation) ([]operation, error) {
@@ -215,11 +232,16 @@ func newAddCommand() *cobra.Command {
 		Args: requireOperands("KEY", "DELTA"),
 	}, func(_ *cobra.Command, operands []string) (_ []operation, err error) {
 		write.key = operands[0]
-		if write.delta, err = strconv.ParseInt(operands[1], 10, 64); err != nil {
-			return nil, newUsageError("DELTA is %q, expected a decimal 64-bit integer", operands[1])
+		if write.delta, err = parseDelta(operands[1]); err != nil {
+			return nil, err
 		}
 		return validateOperands(write)
 	})
+	addBoundFlags(command, &write)
+	return command
+}
+
+func addBoundFlags(command *cobra.Command, write *operation) {
 	addBoundFlag := func(name, usage string, bound *int64) {
 		command.Flags().Func(name, usage, func(text string) (err error) {
 			*bound, err = strconv.ParseInt(text, 10, 64)
@@ -228,11 +250,10 @@ func newAddCommand() *cobra.Command {
 	}
 	addBoundFlag("min", "fail if the sum is below `N`", &write.minimum)
 	addBoundFlag("max", "fail if the sum is above `N`", &write.maximum)
-	return command
 }
 
 func newCommitCommand() *cobra.Command {
-	return newWriteCommand(&cobra.Command{
+	return newCommitFileCommand(readOperations, &cobra.Command{
 		Use:   "commit [FILE]",
 		Short: "Commit the operations in a JSON Lines file as one transaction",
 		Long: `Commit the operations in FILE, or on standard input, as one transaction: all of them
@@ -248,14 +269,18 @@ take effect, or none. Each line is one of:
 For bytes that are not UTF-8, use key_base64, value_base64 and expected_base64.`,
 		Example: `  ledger commit < operations.jsonl
   ledger commit operations.jsonl --idempotency-key deploy-42 --json`,
-		Args:              cobra.MaximumNArgs(1),
-		ValidArgsFunction: cobra.FixedCompletions(nil, cobra.ShellCompDirectiveDefault),
-	}, func(command *cobra.Command, operands []string) ([]operation, error) {
+	})
+}
+
+// newCommitFileCommand completes a command that commits the result of readFile.
+func newCommitFileCommand(readFile func(io.Reader) ([]operation, error), command *cobra.Command) *cobra.Command {
+	command.Args, command.ValidArgsFunction = cobra.MaximumNArgs(1), cobra.FixedCompletions(nil, cobra.ShellCompDirectiveDefault)
+	return newWriteCommand(command, func(command *cobra.Command, operands []string) ([]operation, error) {
 		path := "-"
 		if len(operands) > 0 {
 			path = operands[0]
 		}
-		operations, err := readInput(command, path, readOperations)
+		operations, err := readInput(command, path, readFile)
 		if err != nil {
 			return nil, explainCommitError(err)
 		}

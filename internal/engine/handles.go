@@ -65,6 +65,9 @@ func (e *Engine) repeatCall(ctx context.Context, options read.Options, call func
 		if err == nil || last == nil || errors.As(err, new(*txn.UnknownOutcomeError)) {
 			return err
 		}
+		if last.Transaction != nil {
+			last.Transaction.AddMergeError(ctx, err)
+		}
 		if last.Extension != nil {
 			err = last.Extension.ExplainFailure(err)
 		}

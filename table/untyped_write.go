@@ -1,0 +1,92 @@
+package table
+
+import (
+	"fmt"
+
+	"github.com/nuvola-fleet/ledger"
+	"github.com/nuvola-fleet/ledger/internal/catalog"
+	"github.com/nuvola-fleet/ledger/internal/engine"
+	"github.com/nuvola-fleet/ledger/internal/format/head"
+	"github.com/nuvola-fleet/ledger/internal/format/recordvalue"
+	"github.com/nuvola-fleet/ledger/internal/format/tree"
+	"github.com/nuvola-fleet/ledger/internal/indexing"
+	"github.com/nuvola-fleet/ledger/internal/jobs/schema"
+	"github.com/nuvola-fleet/ledger/tuple"
+)
+
+// newWritableDeclaration returns the declaration with which an UntypedCollection maintains the indexes of info.
+func newWritableDeclaration(info CollectionInfo) *catalog.TableDeclaration {
+	d := catalog.NewStoredDeclaration(info)
+	d.BuildIndexIfEmpty = schema.BuildIndexIfEmpty
+	d.ComputeValues = func(_ tree.Entry, indexes []*catalog.BoundIndex) ([][]string, error) {
+		return nil, fmt.Errorf("%w: %v has a Go function, so only a program that declares it can store a record; WithFunctionConversion turns it into a declared index", ErrSchemaMismatch, indexes[0].IndexDeclaration)
+	}
+	return d
+}
+
+// InsertRecord is Table.InsertRecord for a collection of KindTable. It maintains the declared indexes, counts and
+// sums of c.Info. With a function index, the commit fails with ErrSchemaMismatch. Nothing checks value against a Go type.
+func (c *UntypedCollection) InsertRecord(tx *ledger.Tx, key tuple.Tuple, value []byte) error {
+	return c.addRecordWrite(tx, head.OperationInsert, key, value)
+}
+
+// ReplaceRecord is InsertRecord that replaces the whole value of an existing record. It reads that record, and keeps its schema version.
+func (c *UntypedCollection) ReplaceRecord(tx *ledger.Tx, key tuple.Tuple, value []byte) error {
+	return c.addRecordWrite(tx, head.OperationPut, key, value)
+}
+
+// DeleteRecord is Table.DeleteRecord for a collection of KindTable, with indexes of any kind.
+func (c *UntypedCollection) DeleteRecord(tx *ledger.Tx, key tuple.Tuple) error {
+	return c.addRecordWrite(tx, head.OperationDelete, key, nil)
+}
+
+func (c *UntypedCollection) addRecordWrite(tx *ledger.Tx, operation head.Operation, key tuple.Tuple, value []byte) error {
+	if err := c.requireKind(KindTable); err != nil {
+		return err
+	}
+	write, err := c.listing.records.encodeWrite(operation, key, value)
+	if err != nil {
+		return err
+	}
+	state := indexing.GetWriteState(tx)
+	if operation == head.OperationPut {
+		old, err := state.Transaction.GetEntries(state.Context, write.Key)
+		if err != nil {
+			return err
+		}
+		_, version := recordvalue.CutVersion(old[0].Value)
+		write.Value = recordvalue.AddVersion(string(value), version)
+	}
+	state.AddRecordWrite(c.declaration, write, true)
+	return nil
+}
+
+// AppendRecord is Log.AppendRecord for a collection of KindLog.
+func (c *UntypedCollection) AppendRecord(tx *ledger.Tx, stream tuple.Tuple, event []byte) error {
+	if err := c.requireKind(KindLog); err != nil {
+		return err
+	}
+	streams := *c.listing.records
+	streams.checkKey = untypedKeys(c.Info.KeyTypes).checkKey
+	write, err := streams.encodeWrite(head.OperationAppend, stream, event)
+	if err == nil {
+		engine.UnwrapHandle(tx).GetTransaction().AddWrite(write)
+	}
+	return err
+}
+
+// AddBoundedValue is Counter.AddBoundedValue for a collection of KindCounter.
+func (c *UntypedCollection) AddBoundedValue(tx *ledger.Tx, key tuple.Tuple, delta, minimum, maximum int64) error {
+	err := c.requireKind(KindCounter)
+	if err == nil {
+		c.listing.records.addBoundedValue(tx, key, delta, minimum, maximum)
+	}
+	return err
+}
+
+func (c *UntypedCollection) requireKind(kind Kind) error {
+	if c.Info.Kind != kind {
+		return fmt.Errorf("%w: %q is a %s, and the call needs a %s", ledger.ErrInvalidArgument, c.Info.Name, c.Info.Kind, kind)
+	}
+	return nil
+}
