@@ -42,12 +42,12 @@ type Stats struct {
 	IsCombiner bool
 	// CacheSize is the bytes in its caches.
 	CacheSize int
-	// Counters has the values of its OpenTelemetry counters, by "metric:type".
+	// Counters has the values of its OpenTelemetry counters, by metric and type, as in "ledger.store.requests:get".
 	Counters map[string]uint64
 }
 
 // GetStats returns the instance's current statistics.
 func (db *DB) GetStats() Stats {
 	resolver := db.getEngine().GetResolver()
-	return Stats{IsCombiner: resolver.Partitions.IsCombiner(), CacheSize: resolver.Partitions.GetCacheSize(), Counters: resolver.Telemetry.GetCounters()}
+	return Stats{IsCombiner: resolver.Partitions.IsCombiner(), CacheSize: resolver.Partitions.GetCacheSize(), Counters: resolver.Telemetry.ExportCounters()}
 }

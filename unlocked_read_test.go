@@ -86,7 +86,7 @@ func TestUnlockedReadOfCommittedIntentPrecedesCommit(t *testing.T) {
 		reader := openInstance(t, store)
 		defer closeInstance(t, reader)
 		copied := copyValue(reader, "copy/last")
-		if counters := reader.GetStats().Counters; counters["attempts:unlocked_read"] == 0 {
+		if counters := reader.GetStats().Counters; counters["ledger.attempts:unlocked_read"] == 0 {
 			t.Fatalf("counters=%v, expected an unlocked read", counters)
 		}
 		if copied.Timestamp <= written.Timestamp {

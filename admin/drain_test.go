@@ -47,7 +47,7 @@ func TestDrainMovesWorkWithoutFailedCommits(t *testing.T) {
 			t.Fatalf("owners %q and %q, members=%+v, expected no partition at the drained member and the client", first, second, membership.Members)
 		}
 		countServed := func() uint64 {
-			return workers[index].GetStats().Counters["owner:request"] + client.GetStats().Counters["owner:request"]
+			return workers[index].GetStats().Counters["ledger.owner:request"] + client.GetStats().Counters["ledger.owner:request"]
 		}
 		expectedCount := countServed()
 		for _, member := range []string{second, membership.Members[2].ID, "unknown", ""} {

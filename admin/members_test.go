@@ -52,7 +52,7 @@ func TestInspectionShowsMembersAndOwners(t *testing.T) {
 			owned := slices.DeleteFunc(slices.Clone(inspection.Partitions), func(info admin.PartitionInfo) bool { return info.Owner != member.Address })
 			key := owned[len(owned)/2].Start
 			_, err := peers[0].GetEntry(t.Context(), key)
-			if readCount := peers[index].GetStats().Counters["owner:read"]; !errors.Is(err, ledger.ErrNotFound) || readCount != 1 || len(owned) != member.PartitionCount {
+			if readCount := peers[index].GetStats().Counters["ledger.owner:read"]; !errors.Is(err, ledger.ErrNotFound) || readCount != 1 || len(owned) != member.PartitionCount {
 				t.Errorf("member=%+v owns %d partitions and served %d reads of %q (err=%v), expected 1", member, len(owned), readCount, key, err)
 			}
 		}

@@ -15,14 +15,14 @@ func TestPeersForwardCallsUntilTheyAreDisconnected(t *testing.T) {
 		peers, reader := database.OpenPeers(3), database.OpenInstance()
 		countForwardingPeers := func(value string) (forwardingCount int) {
 			for _, peer := range peers {
-				callCount := peer.GetStats().Counters["peer.calls:succeeded"]
+				callCount := peer.GetStats().Counters["ledger.peer.calls:succeeded"]
 				if _, err := peer.RunTransaction(t.Context(), func(tx *ledger.Tx) error {
 					tx.PutValue("key", []byte(value))
 					return nil
 				}); err != nil {
 					t.Fatal(err)
 				}
-				if peer.GetStats().Counters["peer.calls:succeeded"] > callCount {
+				if peer.GetStats().Counters["ledger.peer.calls:succeeded"] > callCount {
 					forwardingCount++
 				}
 			}

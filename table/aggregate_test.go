@@ -185,7 +185,7 @@ func TestTotalsCauseNoConflict(t *testing.T) {
 			db := d.openDatabase()
 			writers.Go(func() {
 				requireSuccess(t, s.putAgent(t, db, agentKey{getOrg(0), number}, agent{Region: "eu", Revision: 1, Tags: []string{"linux"}}))
-				staleCount.Add(db.GetStats().Counters["retries:stale_read"])
+				staleCount.Add(db.GetStats().Counters["ledger.retries:stale_read"])
 			})
 		}
 		if writers.Wait(); staleCount.Load() > 0 {

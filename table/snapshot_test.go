@@ -89,7 +89,7 @@ func TestBackfilledEntryFindsVersionThatWasAnIntent(t *testing.T) {
 		requireSuccess(t, s.buildNameIndex(t.Context(), db))
 		requireResult(s.byName.LoadRecord(t.Context(), db, "first"))(t)
 		requireRevisions(t, requireResult(s.byName.ListPage(t.Context(), db, table.Query{}, ""))(t).Records, 0)
-		if count := db.GetStats().Counters["attempts:unlocked_read"]; count == 0 {
+		if count := db.GetStats().Counters["ledger.attempts:unlocked_read"]; count == 0 {
 			t.Error("the backfill made no unlocked read")
 		}
 	}, markShared)

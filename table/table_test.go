@@ -82,7 +82,7 @@ func TestInsertsWithOneIndexValueDoNotConflict(t *testing.T) {
 		}
 		writers.Wait()
 		for _, db := range instances {
-			if counters := db.GetStats().Counters; counters["retries:stale_read"]+counters["intents:blocked"] != 0 {
+			if counters := db.GetStats().Counters; counters["ledger.retries:stale_read"]+counters["ledger.intents:blocked"] != 0 {
 				t.Fatalf("counters=%v, expected no stale read and no blocked request", counters)
 			}
 		}

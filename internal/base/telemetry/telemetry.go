@@ -207,7 +207,7 @@ func NewRecorder(settings *config.Config) (*Recorder, error) {
 		metricName, typeName, _ := strings.Cut(name, ":")
 		counter, metadata := &recorder.counters[index], metricMetadata[metricName]
 		counter.options = []metric.AddOption{metric.WithAttributes(attribute.String("type", typeName))}
-		counter.instrument, err = meter.Int64Counter("ledger."+metricName, metric.WithUnit(metadata.unit), metric.WithDescription(metadata.description))
+		counter.instrument, err = meter.Int64Counter(metricPrefix+metricName, metric.WithUnit(metadata.unit), metric.WithDescription(metadata.description))
 		if err != nil {
 			return nil, err
 		}
@@ -231,6 +231,18 @@ func (r *Recorder) GetCounters() map[string]uint64 {
 	counters := make(map[string]uint64, counterCount)
 	for index, name := range counterNames {
 		counters[name] = r.counters[index].value.Load()
+	}
+	return counters
+}
+
+// metricPrefix precedes the name of a counter in its metric and in ledger.Stats.
+const metricPrefix = "ledger."
+
+// ExportCounters is GetCounters with metricPrefix.
+func (r *Recorder) ExportCounters() map[string]uint64 {
+	counters := make(map[string]uint64, counterCount)
+	for name, count := range r.GetCounters() {
+		counters[metricPrefix+name] = count
 	}
 	return counters
 }

@@ -144,7 +144,7 @@ func TestRerunStoresNoCommitRecordUnderEntryOfEarlierRun(t *testing.T) {
 		time.Sleep(time.Minute)
 		writer, entry := d.openInstance().DB, makeEmailEntryRange("secret@test").Start
 		_, err := writer.RunTransaction(t.Context(), func(tx *ledger.Tx) error {
-			if tx.PutValue("plain", nil); writer.GetStats().Counters["attempts:locked"] > 0 {
+			if tx.PutValue("plain", nil); writer.GetStats().Counters["ledger.attempts:locked"] > 0 {
 				return nil
 			}
 			transaction := engine.UnwrapHandle(tx).GetTransaction()

@@ -184,7 +184,7 @@ func eraseUnderLoad(t *testing.T, d *database) {
 		}, ledger.WithIdempotencyKey(fmt.Sprint(index, "secretkey@test")), orgs.WithIdempotencyParent("acme2"))
 	}
 	d.putMember(ada, member{"secret4@test", "secret5@test", ""})
-	if !d.usesPeers && d.db.GetStats().Counters["combining:posted"] == 0 {
+	if !d.usesPeers && d.db.GetStats().Counters["ledger.combining:posted"] == 0 {
 		t.Fatal("no request went through an outbox")
 	}
 	d.requireSecretCount(16)

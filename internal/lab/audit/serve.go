@@ -17,6 +17,7 @@ import (
 	"github.com/nuvola-fleet/ledger"
 	"github.com/nuvola-fleet/ledger/internal/base/background"
 	"github.com/nuvola-fleet/ledger/internal/base/config"
+	"github.com/nuvola-fleet/ledger/internal/engine"
 	"github.com/nuvola-fleet/ledger/objectstore"
 	"github.com/nuvola-fleet/ledger/objectstore/storeurl"
 )
@@ -223,7 +224,7 @@ func ServeClient(ctx context.Context, input io.Reader, output io.Writer) error {
 	}
 	go func() {
 		for background.SleepFor(ctx, counterInterval) == nil {
-			_ = encoder.Encode(Response{Counters: db.GetStats().Counters}) // It fails only if the parent has exited.
+			_ = encoder.Encode(Response{Counters: engine.UnwrapHandle(db).GetResolver().Telemetry.GetCounters()}) // It fails only if the parent has exited.
 		}
 	}()
 	for {

@@ -13,6 +13,7 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/base/config"
 	"github.com/nuvola-fleet/ledger/internal/base/telemetry"
 	"github.com/nuvola-fleet/ledger/internal/base/transport"
+	"github.com/nuvola-fleet/ledger/internal/engine"
 	"github.com/nuvola-fleet/ledger/internal/lab/bench/dataset"
 	"github.com/nuvola-fleet/ledger/internal/lab/bench/report"
 	"github.com/nuvola-fleet/ledger/internal/lab/storecluster"
@@ -241,7 +242,7 @@ type statusOperation struct{}
 
 func (statusOperation) executeOperation(_ context.Context, s *server, response *Response) error {
 	stats := s.db.GetStats()
-	response.Status = &instanceStatus{PeerAddress: s.peerAddress, IsCombiner: stats.IsCombiner, Counters: stats.Counters, Requests: s.store.getCounts(), PeerReadGetCount: s.store.peerReadGetCount.Load()}
+	response.Status = &instanceStatus{PeerAddress: s.peerAddress, IsCombiner: stats.IsCombiner, Counters: engine.UnwrapHandle(s.db).GetResolver().Telemetry.GetCounters(), Requests: s.store.getCounts(), PeerReadGetCount: s.store.peerReadGetCount.Load()}
 	response.Status.CPUSeconds, response.Status.PeakRSSBytes = s.host.getResourceUsage()
 	return nil
 }

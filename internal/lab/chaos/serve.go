@@ -105,7 +105,7 @@ func ServeInstance(ctx context.Context, input io.Reader, output io.Writer) error
 				reply.Response = checker.Response{Status: checker.StatusUnexpectedError, Error: "OpenDatabase: " + err.Error()}
 			} else {
 				reply.Response = workload.ExecuteRequest(ctx, store, db, message.Request)
-				totalCount := db.GetStats().Counters["peer.calls:succeeded"]
+				totalCount := db.GetStats().Counters["ledger.peer.calls:succeeded"]
 				reply.ForwardedCount = totalCount - reportedCount.Swap(totalCount) // The sum is right even if this wraps.
 			}
 			_ = encoder.Encode(reply) // It fails only if the parent has exited.

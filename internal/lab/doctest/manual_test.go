@@ -70,8 +70,8 @@ func TestManualListsEveryCounter(t *testing.T) {
 	page := readRepositoryFile(t, "docs/metrics.md") + readRepositoryFile(t, "docs/internals/counters.md")
 	for name := range ledgertest.OpenDatabase(t).GetStats().Counters {
 		metricName, typeName, _ := strings.Cut(name, ":")
-		if !regexp.MustCompile(fmt.Sprintf("(?m)^\\| `ledger.%s` \\|[^|]*`%s`", metricName, typeName)).MatchString(page) {
-			t.Errorf("neither docs/metrics.md nor docs/internals/counters.md has a row for ledger.%s with type %s", metricName, typeName)
+		if !regexp.MustCompile(fmt.Sprintf("(?m)^\\| `%s` \\|[^|]*`%s`", metricName, typeName)).MatchString(page) {
+			t.Errorf("neither docs/metrics.md nor docs/internals/counters.md has a row for %s with type %s", metricName, typeName)
 		}
 	}
 }

@@ -150,7 +150,7 @@ func (i *instance) getResolver() *conflict.Resolver { return engine.UnwrapHandle
 
 func (i *instance) getCounter(name string) uint64 {
 	i.t.Helper()
-	count, found := i.GetStats().Counters[name]
+	count, found := i.GetStats().Counters["ledger."+name]
 	if !found {
 		i.t.Fatalf("there is no counter %q", name)
 	}

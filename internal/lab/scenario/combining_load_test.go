@@ -90,7 +90,7 @@ func runPoissonIncrements(t *testing.T, profile faultstore.Profile, rate float64
 		}
 		commits.Wait()
 		for _, db := range databases {
-			combinedCount += db.GetStats().Counters["combining:received"]
+			combinedCount += db.GetStats().Counters["ledger.combining:received"]
 			requireNoError(t, db.Close(t.Context()))
 		}
 		slices.Sort(latencies)

@@ -13,6 +13,7 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/base/background"
 	"github.com/nuvola-fleet/ledger/internal/base/config"
 	"github.com/nuvola-fleet/ledger/internal/delivery/peer/memnet"
+	"github.com/nuvola-fleet/ledger/internal/engine"
 	"github.com/nuvola-fleet/ledger/internal/lab/checker"
 	"github.com/nuvola-fleet/ledger/internal/lab/sim/workload"
 	"github.com/nuvola-fleet/ledger/objectstore"
@@ -170,12 +171,12 @@ func (p *process) closeDatabase(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, closeTimeout)
 	defer cancel()
 	_ = p.db.Close(ctx) // The error says that background work was cancelled, which is safe.
-	stats := p.db.GetStats()
+	counters := engine.UnwrapHandle(p.db).GetResolver().Telemetry.GetCounters()
 
 	s := p.simulation
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	for name, count := range stats.Counters {
+	for name, count := range counters {
 		s.counters[counterLibraryPrefix+name] += count
 	}
 }
