@@ -59,7 +59,9 @@ func BenchmarkCount(b *testing.B) {
 		measureCall("build", func(ctx context.Context, db *ledger.DB) error {
 			return s.countByOrg.BuildIndex(ctx, db, table.BuildOptions{RefuseOlderWriters: true})
 		})
-		measureCount("total", func(ctx context.Context, db *ledger.DB) (int64, error) { return s.countByOrg.LoadTotal(ctx, db, getOrg(0)) })
+		measureCount("total", func(ctx context.Context, db *ledger.DB) (int64, error) {
+			return s.countByOrg.LoadTotal(ctx, db, getOrg(0))
+		})
 		measureCall("insert", func(_ context.Context, db *ledger.DB) error {
 			return getError(commitWrites(b, db, func(tx *ledger.Tx) { s.agents.PutRecord(tx, agentKey{getOrg(0), -1}, agent{}) }))
 		})

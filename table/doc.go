@@ -2,9 +2,10 @@
 // secondary indexes.
 //
 // A program declares its schema as package-level variables: [NewTable] for records
-// with a key, [NewLog] for events in commit order, [NewCounter] for sums, and
-// [NewIndex] or [NewUniqueIndex] for lookups by other values. A declaration does
-// no I/O, serves any number of databases, and panics if it is invalid. Keys and
+// with a key, [NewLog] for events in commit order, [NewCounter] for sums,
+// [DeclareIndex] or [DeclareUniqueIndex] for lookups by other values, and [DeclareCount]
+// or [DeclareSum] for totals. A declaration does no I/O,
+// serves any number of databases, and panics if it is invalid. Keys and
 // index values are any type that package tuple supports. [InGroup] stores tables
 // beside each other under a parent key, so that a transaction on one parent takes
 // one PUT.
