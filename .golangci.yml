@@ -125,6 +125,7 @@ linters:
             - pkg: github.com/nuvola-fleet/ledger/objectstore
             - pkg: github.com/nuvola-fleet/ledger/internal/storeio
             - pkg: github.com/nuvola-fleet/ledger/internal/delivery/peer
+            - pkg: github.com/nuvola-fleet/ledger/internal/delivery/mailbox
             - pkg: github.com/nuvola-fleet/ledger/internal/delivery/outbox
             - pkg: github.com/nuvola-fleet/ledger/internal/partition
         conflict:
@@ -147,6 +148,7 @@ linters:
           files: ["**/internal/txn/**", "**/internal/read/**", "**/internal/feed/**", "**/internal/conflict/**", "!$test"]
           deny:
             - pkg: github.com/nuvola-fleet/ledger/internal/delivery/peer
+            - pkg: github.com/nuvola-fleet/ledger/internal/delivery/mailbox
             - pkg: github.com/nuvola-fleet/ledger/internal/delivery/outbox
             - pkg: github.com/nuvola-fleet/ledger/internal/partition/cache
             - pkg: github.com/nuvola-fleet/ledger/internal/partition/writer

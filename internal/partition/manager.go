@@ -85,7 +85,7 @@ func NewManager(client *storeio.Client, dir *directory.Directory) *Manager {
 // JoinPeers starts peer mode, if it is configured. No other method may be running.
 func (m *Manager) JoinPeers() {
 	if m.Settings.Peers != nil {
-		m.Peers = peer.NewService(m.Store, m.Directory.Names, routeHost{m}, m.Objects)
+		m.Peers = peer.NewService(m.Store, m.Directory.Names, routeHost{m}, m.Objects, m.Writers.Outboxes.Mailboxes)
 		m.Writers.ServePeers(m.Peers)
 		m.Maintenance.ServePeers(m.Peers)
 		m.Peers.HandleMethod(peer.MethodPrefetchHead, "prefetch_head", m.Prefetcher.servePrefetch)

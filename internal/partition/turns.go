@@ -19,8 +19,8 @@ func (t Turns) ExpectsRace(grant turn.Grant) bool {
 	return t.manager.Peers == nil || grant.View != nil && !grant.IsFromOwner
 }
 
-// CanWinRace reports whether this instance writes view's head on equal terms. One that reaches it through an inbox never wins against the owner's turns.
-func (Turns) CanWinRace(view *View) bool { return view.IsPartial() || view.Load.InboxCount == 0 }
+// CanWinRace reports whether this instance writes view's head on equal terms. One that reaches it through a mailbox never wins against the owner's turns.
+func (Turns) CanWinRace(view *View) bool { return view.IsPartial() || view.Load.SlotCount == 0 }
 
 // GetSpeculativeFreshness accepts the last revisions that the owners of heads know. found is false if reading those saves no time.
 func (t Turns) GetSpeculativeFreshness() (freshness Freshness, found bool) {

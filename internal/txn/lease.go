@@ -67,7 +67,7 @@ func (l *lease) getRenewalAge() time.Duration {
 
 func (d *dependencies) getMinExpiry() time.Duration {
 	if d.Overload.IsFallingBack() {
-		return config.InboxTimeoutFactor * d.Settings.IntentExpiry
+		return config.MailboxTimeoutFactor * d.Settings.IntentExpiry
 	}
 	return d.Settings.IntentExpiry
 }

@@ -30,9 +30,9 @@ type MergeID struct {
 // ErrNoCommitReply from BeforeFlip or AfterFlip makes the transaction report an unknown outcome.
 var ErrNoCommitReply = errors.New("injected fault: no reply to the commit")
 
-// InboxTimeoutFactor lengthens IntentExpiry and ResultRetention where many commits go through inboxes. Those
+// MailboxTimeoutFactor lengthens IntentExpiry and ResultRetention where many commits go through mailboxes. Those
 // take about a second, and would otherwise each send a Hold, or be repeated because the watermark has passed them.
-const InboxTimeoutFactor = 4
+const MailboxTimeoutFactor = 4
 
 // Config is the complete configuration of an instance.
 type Config struct {

@@ -37,9 +37,9 @@ func (h CombinedHead) EstimateRevision() uint64 {
 	return h.revision + uint64(min(time.Since(h.requestedAt), maxExtrapolationAge).Seconds()*min(1.5*h.requestRate+2, maxPutRate))
 }
 
-// NoticeHead records whether view's head is combined, or has inboxes.
+// NoticeHead records whether view's head is combined, and has its owner poll its slots.
 func (s *Service) NoticeHead(view *delivery.View) {
-	s.noticeInboxes(view)
+	s.pollNamedSlots(view)
 	if view.Load.Group == 0 || !view.IsActive() || s.Settings.CombineRate == 0 {
 		s.combinedHeads.Remove(view.Keys.Start)
 		return

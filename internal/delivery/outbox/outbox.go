@@ -12,6 +12,7 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/base/failure"
 	"github.com/nuvola-fleet/ledger/internal/base/telemetry"
 	"github.com/nuvola-fleet/ledger/internal/delivery"
+	"github.com/nuvola-fleet/ledger/internal/delivery/mailbox"
 	"github.com/nuvola-fleet/ledger/internal/format/codec"
 	"github.com/nuvola-fleet/ledger/internal/policy"
 	"github.com/nuvola-fleet/ledger/internal/storeio"
@@ -24,10 +25,6 @@ const slotCount, lastCandidateCount, spareCandidateCount = 1000, 12, 2
 
 // slotBounds lists, per candidate of the first round, the bound of a random slot. Low slots keep a LIST short.
 var slotBounds = [...]uint64{8, 32, 128, 512, slotCount, slotCount, slotCount}
-
-// maxOutboxSize bounds the keys and values in an outbox. It exceeds the writes and reads of the largest
-// transaction, and leaves space for the encoding in a PUT of 32 MiB.
-const maxOutboxSize = 28 << 20
 
 // outbox is the instance's outbox in one group.
 type outbox struct {
@@ -194,12 +191,12 @@ func (g *group) writeOutboxOnce(ctx context.Context) error {
 	return nil
 }
 
-// selectFittingEntries returns the first entry, and each later one that fits in maxOutboxSize.
+// selectFittingEntries returns the first entry, and each later one that fits in mailbox.MaxObjectPayloadSize.
 // Any other is posted again, like a request in a lost outbox.
 func selectFittingEntries(entries []entry) (selected []entry) {
 	totalSize := 0
 	for index, posted := range entries {
-		if size := posted.request.GetSize(); index == 0 || totalSize+size <= maxOutboxSize {
+		if size := posted.request.GetSize(); index == 0 || totalSize+size <= mailbox.MaxObjectPayloadSize {
 			selected, totalSize = append(selected, posted), totalSize+size
 		}
 	}

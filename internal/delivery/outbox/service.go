@@ -20,6 +20,8 @@ import (
 
 	"github.com/nuvola-fleet/ledger/internal/base/instance"
 	"github.com/nuvola-fleet/ledger/internal/delivery"
+	"github.com/nuvola-fleet/ledger/internal/delivery/mailbox"
+	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/policy"
 	"github.com/nuvola-fleet/ledger/internal/storeio"
 	"github.com/nuvola-fleet/ledger/objectstore"
@@ -39,12 +41,14 @@ type Host interface {
 // Service is one instance's outboxes and combiner roles.
 type Service struct {
 	instance.Services
+	// Mailboxes carries the requests for the heads that owners write.
+	Mailboxes *mailbox.Service
+
 	store         *storeio.Client
 	names         storeio.Names
 	instanceID    uint64
 	host          Host
 	combinedHeads *lru.Cache[string, CombinedHead]
-	readers       inboxReaders
 	// ownedSlot is the slot that the instance last wrote in any group, or nil.
 	ownedSlot atomic.Pointer[uint64]
 
@@ -82,7 +86,9 @@ type group struct {
 // NewService returns a Service. It sends no request until something is posted.
 func NewService(client *storeio.Client, names storeio.Names, host Host) *Service {
 	s := &Service{Services: client.Services, store: client, names: names, instanceID: client.Settings.GetRandom() | 1, host: host, groups: map[uint64]*group{}}
-	s.readers.byStart = map[string]*inboxReader{}
+	s.Mailboxes = mailbox.NewService(client, names, func(ctx context.Context, requests []*head.Request) {
+		s.receiveRequests(ctx, requests, time.Now().Add(-client.GetDelay(policy.SlotMemory)))
+	})
 	s.combinedHeads, _ = lru.New[string, CombinedHead](maxCombinedHeadCount) // Fails only for a size below 1.
 	return s
 }

@@ -11,7 +11,7 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/base/instance"
 	"github.com/nuvola-fleet/ledger/internal/base/telemetry"
 	"github.com/nuvola-fleet/ledger/internal/base/transport"
-	"github.com/nuvola-fleet/ledger/internal/delivery/peer/mailbox"
+	"github.com/nuvola-fleet/ledger/internal/delivery/mailbox"
 	"github.com/nuvola-fleet/ledger/internal/delivery/peer/mesh"
 	"github.com/nuvola-fleet/ledger/internal/delivery/turn"
 	"github.com/nuvola-fleet/ledger/internal/format/codec"

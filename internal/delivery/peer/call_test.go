@@ -36,7 +36,7 @@ func TestRelayReportsRefusalOnlyIfOwnerHasNotHandledCall(t *testing.T) {
 						t.Fatal(err)
 					}
 					defer client.Close(t.Context())
-					s := NewService(client, storeio.NewNames(storeio.DatabaseID{}), nil, nil)
+					s := NewService(client, storeio.NewNames(storeio.DatabaseID{}), nil, nil, nil)
 					s.handleHeadMethod(method, "test", func(context.Context, *codec.Decoder, *codec.Encoder) error {
 						if isReplyLost && !isHandled.Swap(true) {
 							node.KillNode()

@@ -9,7 +9,7 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/base/background"
 	"github.com/nuvola-fleet/ledger/internal/base/transport"
 	"github.com/nuvola-fleet/ledger/internal/delivery"
-	"github.com/nuvola-fleet/ledger/internal/delivery/peer/mailbox"
+	"github.com/nuvola-fleet/ledger/internal/delivery/mailbox"
 	"github.com/nuvola-fleet/ledger/internal/delivery/peer/mesh"
 	"github.com/nuvola-fleet/ledger/internal/format/codec"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
@@ -40,7 +40,7 @@ func (p *Endpoint) loadMailboxView(ctx context.Context, start string, maxAge pol
 		if !errors.Is(err, mailbox.ErrClosed) || silence > p.store.GetDelay(policy.GetMailboxOpeningTimeout(p.Mesh.GetRosterSize())) {
 			return "", explainFailure(ctx, err)
 		}
-		if background.SleepFor(ctx, p.store.GetDelay(policy.InboxInterval)) != nil || !p.Mesh.IsIsolated() {
+		if background.SleepFor(ctx, p.store.GetDelay(policy.SlotPollInterval)) != nil || !p.Mesh.IsIsolated() {
 			return "", explainFailure(ctx, mesh.ErrUnavailable)
 		}
 	}
@@ -109,7 +109,7 @@ type busyHead struct {
 }
 
 // isBusy reports whether writers that race for view's head would mostly lose.
-func isBusy(view *delivery.View) bool { return view.Load.InboxCount > 0 || view.Load.Group != 0 }
+func isBusy(view *delivery.View) bool { return view.Load.SlotCount > 0 || view.Load.Group != 0 }
 
 // noticeServedView starts openMailboxOnDemand for a busy head.
 func (o *Owner) noticeServedView(view *delivery.View) {
@@ -120,7 +120,7 @@ func (o *Owner) noticeServedView(view *delivery.View) {
 		if state.servedAt.IsZero() {
 			o.Tasks.StartGoroutine(busyHead{o, strings.Clone(view.Keys.Start)}.openMailboxOnDemand)
 		}
-		*state = busyState{time.Now(), view.Load.GetRate(), policy.AreInboxesCostly(view.Load.InboxCount, o.Mesh.GetRosterSize())}
+		*state = busyState{time.Now(), view.Load.GetRate(), policy.ArePostedRequestsCostly(view.Load.SlotCount, o.Mesh.GetRosterSize())}
 		return true
 	})
 }
@@ -129,21 +129,21 @@ func (o *Owner) noticeServedView(view *delivery.View) {
 type busyState struct {
 	servedAt    time.Time
 	requestRate float64
-	// hasInboxTraffic means that many instances write the head without calling its owner.
-	hasInboxTraffic bool
+	// hasPostedRequests means that many instances write the head without calling its owner.
+	hasPostedRequests bool
 }
 
 // openMailboxOnDemand serves the mailbox whenever the instance is isolated, until the head has had no call for a while.
-// Traffic in the inboxes may come from isolated members or from store-only instances, so it opens the mailbox only now and then.
+// Posted requests may come from isolated members or from store-only instances, so it opens the mailbox only now and then.
 func (h busyHead) openMailboxOnDemand(ctx context.Context) {
 	var closedAt time.Time
-	for isRecent := true; isRecent && background.SleepFor(ctx, h.store.GetDelay(policy.Timeout(policy.InboxInterval))) == nil; {
+	for isRecent := true; isRecent && background.SleepFor(ctx, h.store.GetDelay(policy.Timeout(policy.SlotPollInterval))) == nil; {
 		var last busyState
 		h.busyHeads.UpdateState(h.start, func(state *busyState) bool {
 			last, isRecent = *state, time.Since(state.servedAt) < h.getMaxIdleTime()
 			return isRecent
 		})
-		if isRecent && (h.Mesh.IsIsolated() || last.hasInboxTraffic && time.Since(closedAt) > h.getMaxIdleTime()) && h.ownsHead(h.start) {
+		if isRecent && (h.Mesh.IsIsolated() || last.hasPostedRequests && time.Since(closedAt) > h.getMaxIdleTime()) && h.ownsHead(h.start) {
 			h.mailboxes.ServeCalls(ctx, h.start, h, 2*last.requestRate) // The rate omits Resolves.
 			closedAt = time.Now()
 		}
@@ -155,11 +155,11 @@ func (h busyHead) getMaxIdleTime() time.Duration { return h.store.GetDelay(3 * p
 
 // ShouldServe keeps the mailbox open after the isolation while callers still use it.
 func (h busyHead) ShouldServe(idleTime time.Duration) bool {
-	return h.ownsHead(h.start) && (idleTime < h.store.GetDelay(policy.InboxMemory) || h.Mesh.IsIsolated() && idleTime < h.getMaxIdleTime())
+	return h.ownsHead(h.start) && (idleTime < h.store.GetDelay(policy.SlotMemory) || h.Mesh.IsIsolated() && idleTime < h.getMaxIdleTime())
 }
 
 func (h busyHead) EncodeView(ctx context.Context) ([]byte, error) {
-	view, err := h.host.LoadStoredView(ctx, h.start, delivery.Freshness{MaxAge: h.store.GetDelay(policy.InboxMemory)})
+	view, err := h.host.LoadStoredView(ctx, h.start, delivery.Freshness{MaxAge: h.store.GetDelay(policy.SlotMemory)})
 	if err != nil {
 		return nil, err
 	}

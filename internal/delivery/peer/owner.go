@@ -27,11 +27,11 @@ type Owner struct {
 }
 
 // IsActingOwner reports whether this instance owns the head at start, and other members reach it.
-// While it reaches none, they may be cut off from each other too, and then use its inboxes.
+// While it reaches none, they may be cut off from each other too, and then use its mailboxes.
 func (o *Owner) IsActingOwner(start string) bool {
 	const idleTimeout = 2 * time.Second
 	owner, found := o.Mesh.FindOwner(HashHead(start))
-	// Until its first call, a new owner would otherwise post its own requests to the inboxes of its predecessor.
+	// Until its first call, a new owner would otherwise post its own requests to the mailboxes of its predecessor.
 	forwardedAt := max(time.Duration(o.forwardedAt.Load()), o.Mesh.GetHandoverTime())
 	return found && owner == o.Mesh.GetSelf() && forwardedAt != 0 && (o.store.GetUptime()-forwardedAt < idleTimeout || o.Mesh.IsIsolated())
 }

@@ -15,7 +15,7 @@ import (
 	lru "github.com/hashicorp/golang-lru/v2"
 
 	"github.com/nuvola-fleet/ledger/internal/delivery"
-	"github.com/nuvola-fleet/ledger/internal/delivery/peer/mailbox"
+	"github.com/nuvola-fleet/ledger/internal/delivery/mailbox"
 	"github.com/nuvola-fleet/ledger/internal/delivery/peer/mesh"
 	"github.com/nuvola-fleet/ledger/internal/delivery/peer/slicing"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
@@ -83,9 +83,9 @@ type Service struct {
 }
 
 // NewService returns a Service. It takes no part until Start is called.
-func NewService(store *storeio.Client, names storeio.Names, host Host, nodes Nodes) *Service {
+func NewService(store *storeio.Client, names storeio.Names, host Host, nodes Nodes, mailboxes *mailbox.Service) *Service {
 	endpoint := &Endpoint{
-		Services: store.Services, Mesh: mesh.NewMesh(store, names), store: store, host: host, nodes: nodes, mailboxes: mailbox.NewService(store, names),
+		Services: store.Services, Mesh: mesh.NewMesh(store, names), store: store, host: host, nodes: nodes, mailboxes: mailboxes,
 		handlers: map[mesh.Method]mesh.Handler{}, revisions: newRevisionCache(store.Settings.CacheSize / revisionCacheRatio),
 	}
 	sliceMaps := newSliceMaps(endpoint)

@@ -50,7 +50,7 @@ func PutHead(e *codec.Encoder, h *Head) {
 	e.PutDelta(h.MaxWallTime, h.Clock)
 	e.PutBool(h.Load.IsCoarse)
 	e.PutUint(h.Load.OwnerScore)
-	e.PutUint(h.Load.InboxCount)
+	e.PutUint(h.Load.SlotCount)
 	e.PutUint(h.LegacyRevision)
 	e.PutUint(h.Load.PeakDemand)
 	e.PutBool(h.IsCopied)
@@ -118,7 +118,7 @@ func GetHead(d *codec.Decoder, start string) *Head {
 	h.Load.unpackFields(window)
 	if h.MaxWallTime, h.LegacyRevision = h.MaxCommitTimestamp, h.Revision; d.GetVersion() >= 2 {
 		h.MaxWallTime, h.Load.IsCoarse = d.GetDelta(h.Clock), d.GetBool()
-		h.Load.OwnerScore, h.Load.InboxCount, h.LegacyRevision = d.GetUint(), d.GetUint(), d.GetUint()
+		h.Load.OwnerScore, h.Load.SlotCount, h.LegacyRevision = d.GetUint(), d.GetUint(), d.GetUint()
 		h.Load.PeakDemand, h.IsCopied = d.GetUint(), d.GetBool()
 		h.MergeBoundaries = codec.GetList(d, func(d *codec.Decoder) MergeBoundary { return MergeBoundary{d.GetString(), d.GetDelta(h.Revision)} })
 	}

@@ -23,8 +23,8 @@ type Load struct {
 	// LastGroup is the one that it last left.
 	Group, LastGroup uint64
 	// OwnerScore is the count of PUTs by others until the head's owner is forgotten. If
-	// InboxCount is not 0, the owner applies the requests in that many inboxes.
-	OwnerScore, InboxCount uint64
+	// SlotCount is not 0, the owner applies the requests in that many slots of its mailbox.
+	OwnerScore, SlotCount uint64
 
 	// IsCoarse selects the Shape. A split without an owner makes its pieces fine, and their next flush then rewrites every buffer.
 	IsCoarse bool

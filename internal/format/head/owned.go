@@ -3,18 +3,18 @@ package head
 // ownerMemory is the count of PUTs by others after which a head no longer counts as owned.
 const ownerMemory = 8
 
-// handoverInboxCount is the InboxCount with which an owner takes over from a combiner.
-const handoverInboxCount = 16
+// handoverSlotCount is the SlotCount with which an owner takes over from a combiner.
+const handoverSlotCount = 16
 
 // RecordOwnerPut marks a revision that the head's owner writes. One writer needs neither a combiner nor a split.
-func (l *Load) RecordOwnerPut(inboxCount uint64) {
-	l.OwnerScore, l.InboxCount, l.Group, l.ConflictScore = ownerMemory, inboxCount, 0, 0
+func (l *Load) RecordOwnerPut(slotCount uint64) {
+	l.OwnerScore, l.SlotCount, l.Group, l.ConflictScore = ownerMemory, slotCount, 0, 0
 }
 
 // RecordForeignPut marks a revision that another instance writes. Its races with a live owner are not contention.
 func (l *Load) RecordForeignPut() {
 	if l.OwnerScore <= ownerMemory {
-		l.InboxCount = 0
+		l.SlotCount = 0
 	}
 	if l.OwnerScore > 0 {
 		l.OwnerScore, l.Group, l.ConflictScore = l.OwnerScore-1, 0, 0
@@ -24,7 +24,7 @@ func (l *Load) RecordForeignPut() {
 // returnToOwner ends combining. The revision counts as one of the owner, although RecordForeignPut follows.
 func (l *Load) returnToOwner() {
 	if l.Group != 0 {
-		l.RecordOwnerPut(handoverInboxCount)
+		l.RecordOwnerPut(handoverSlotCount)
 		l.OwnerScore++
 	}
 }

@@ -183,8 +183,8 @@ func (h *Head) pruneRecords(wallTime uint64) {
 
 // GetResultRetention returns the least time for which the head's writer keeps results.
 func (l *Load) GetResultRetention(settings *config.Config) time.Duration {
-	if l.InboxCount > 1 {
-		return config.InboxTimeoutFactor * settings.ResultRetention
+	if l.SlotCount > 1 {
+		return config.MailboxTimeoutFactor * settings.ResultRetention
 	}
 	return settings.ResultRetention
 }

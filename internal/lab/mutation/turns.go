@@ -1,6 +1,6 @@
 package mutation
 
-// turnMutations break the turns of hot closures, and the inboxes and subscriptions of owned heads.
+// turnMutations break the turns of hot closures, and the slots and subscriptions of owned heads.
 var turnMutations = []Mutation{
 	{"reused-read-skips-validation", scenarios, "TestChainedClosureRerunsIfItsPredecessorFails", []Edit{
 		{"internal/txn/transaction.go", `append(t.session.GetReads(), t.reusedReads...)`, `t.session.GetReads()`},
@@ -48,8 +48,8 @@ var turnMutations = []Mutation{
 	{"retry-reads-superseded-revision", scenarios, "TestRetryIgnoresCachedRevisionThatOwnerHasReplaced", []Edit{
 		{"internal/partition/partial_views.go", `h.heads.EvictEarlierView(view)`, ``},
 	}},
-	{"inbox-copy-is-forgotten", scenarios, "TestSenderRecordsRejectionOfRequestInInbox", []Edit{
-		{"internal/delivery/outbox/inbox_route.go", `p.AddCopy()`, ``},
+	{"slot-copy-is-forgotten", scenarios, "TestSenderRecordsRejectionOfRequestInSlot", []Edit{
+		{"internal/delivery/outbox/owner_route.go", `p.AddCopy()`, ``},
 	}},
 	{"combiner-forwards-to-owner", scenarios, "TestMemberThatCombinesReturnsHeadAfterPartitionHeals", []Edit{
 		{peerPackage + "/route.go", `case p.IsUnattended:`, `case false:`},

@@ -1,14 +1,12 @@
 package scenario_test
 
 import (
-	"errors"
 	"fmt"
 	"math/rand/v2"
 	"testing"
 	"time"
 
 	"github.com/nuvola-fleet/ledger"
-	"github.com/nuvola-fleet/ledger/internal/lab/knownbug"
 	"github.com/nuvola-fleet/ledger/internal/lab/scenario"
 	"github.com/nuvola-fleet/ledger/objectstore"
 )
@@ -55,17 +53,16 @@ func TestLargeTransactionsDoNotOverflowOutbox(t *testing.T) {
 	})
 }
 
-func TestLargeTransactionsDoNotOverflowInbox(t *testing.T) {
+func TestLargeTransactionsDoNotOverflowSlot(t *testing.T) {
 	const largeCount, keyCount = 80, 150 // Each large transaction has 0.6 MB.
-	expectation := knownbug.ExpectFailure(t, "large-transactions-overflow-inbox")
-	runScenario(t, threePartitions, func(c *cluster) {
+	runInBothFormats(t, func(c *cluster, matchSlot scenario.Matcher) {
 		f, writer := c.openFleet(3), c.openInstance(ledger.WithoutCombinerRole())
 		stopLoops := c.startClosedLoops(f.members, 1, incrementValues("a2"))
 		time.Sleep(2 * time.Second)
-		writer.FailRequests(func(request scenario.Request) bool { return matchInbox(request) && matchOversizedPut(request) }, objectstore.ErrRejected)
+		writer.FailRequests(func(request scenario.Request) bool { return matchSlot(request) && matchOversizedPut(request) }, objectstore.ErrRejected)
 
 		// The others start while the first call is suspended, so that one PUT has all large transactions.
-		suspension := writer.SuspendRequests(matchInbox)
+		suspension := writer.SuspendRequests(matchSlot)
 		calls := []*call{writer.startTransaction(putValues("a/first=1"))}
 		c.waitForMatch(suspension)
 		for transactionIndex := range largeCount {
@@ -75,12 +72,10 @@ func TestLargeTransactionsDoNotOverflowInbox(t *testing.T) {
 		time.Sleep(4 * scenario.RoundTrip)
 		suspension.ReleaseRequests()
 		for index, started := range calls {
-			if _, err := started.waitForResult(); errors.Is(err, objectstore.ErrRejected) {
-				expectation.Errorf("transaction %d: err=%v, expected a commit", index, err)
-			} else {
-				requireNoError(c.t, err)
+			if _, err := started.waitForResult(); err != nil {
+				c.t.Errorf("transaction %d: err=%v, expected a commit", index, err)
 			}
 		}
 		stopLoops()
-	}, withCombining)
+	})
 }

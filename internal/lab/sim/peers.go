@@ -18,8 +18,8 @@ const counterTwoOwners = "peers/two_owners"
 // counterCoarseTree counts the PUTs of a head that has the coarse shape and inner nodes.
 const counterCoarseTree = "peers/coarse_tree"
 
-// counterInboxes counts the PUTs of a head whose owner reads inboxes for store-only instances.
-const counterInboxes = "peers/inboxes"
+// counterSlots counts the PUTs of a head whose owner polls slots for store-only instances.
+const counterSlots = "peers/slots"
 
 // peerFaults is the faults of one seed's network.
 type peerFaults struct {
@@ -117,8 +117,8 @@ func (s *simulation) countOwnedStates(h *head.Head) {
 	if h.Load.IsCoarse && h.LiveRoot.GetDepth() > 1 {
 		s.counters[counterCoarseTree]++
 	}
-	if h.Load.InboxCount > 0 {
-		s.counters[counterInboxes]++
+	if h.Load.SlotCount > 0 {
+		s.counters[counterSlots]++
 	}
 	ownerCount := 0
 	for _, p := range s.processes {

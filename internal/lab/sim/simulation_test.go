@@ -67,7 +67,7 @@ var requiredCounters = map[uint64][]string{
 		"library/maintenance:merge", "library/maintenance:renamed", "fault/kill_after_freeze", "fault/remerge", "fault/reordered_reply",
 		"open_snapshot/ok", checker.CounterFeedChange, checker.CounterResumedFeed, checker.CounterDividedFeed, checker.CounterCompleteFeed,
 		counterFrozenWithValues, counterAbsorberWithIntents,
-		"fault/backlog", "fault/peer_isolation", "fault/peer_link_cut", counterTwoOwners, counterCoarseTree, counterInboxes, "library/peer.health:unreachable", "library/peer.health:resigned",
+		"fault/backlog", "fault/peer_isolation", "fault/peer_link_cut", counterTwoOwners, counterCoarseTree, counterSlots, "library/peer.health:unreachable", "library/peer.health:resigned",
 		"library/peer.health:moved", "library/peer.health:probed",
 		"library/owner:barrier", "library/owner:read", "library/owner:request", "library/owner:relayed", "library/owner:bypassed",
 		"library/owner:merge", "library/owner:split", "library/owner:revision_read", "library/owner:slice_read", "library/owner:partial_view_expired",

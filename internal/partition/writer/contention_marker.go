@@ -35,7 +35,7 @@ func (t *Table) writeContentionMarker(ctx context.Context, view *delivery.View) 
 	return err
 }
 
-// checkContentionMarker performs a machine.ReadContentionMarker. An owner needs none, because its heads have inboxes.
+// checkContentionMarker performs a machine.ReadContentionMarker. An owner needs none, because its heads have mailboxes.
 func (w *writer) checkContentionMarker(view *delivery.View) {
 	t := w.table
 	if t.IsActingOwner(w.start) {

@@ -38,7 +38,7 @@ func (h machineHost) PrepareRevision(next *head.Head) {
 	}
 	h.deps.Maintenance.Layout.UpdateRevision(next)
 	if h.IsActingOwner(next.Keys.Start) {
-		next.Load.RecordOwnerPut(h.Outboxes.SelectInboxCount(next))
+		next.Load.RecordOwnerPut(h.Outboxes.SelectSlotCount(next))
 		next.UpdateShape(h.Settings)
 	} else if next.Load.RecordForeignPut(); next.Load.Group != 0 {
 		h.Outboxes.AssignGroup(next)

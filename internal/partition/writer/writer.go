@@ -116,7 +116,7 @@ func (w *writer) performAction(ctx context.Context, action machine.Action) machi
 
 func (w *writer) postRequests(ctx context.Context, post machine.Post) (declined []*delivery.Pending, err error) {
 	if outboxes := w.table.Outboxes; post.IsFirst {
-		w.storeRoutes = []delivery.Route{outboxes.NewRoute(w.start, w.wake), outboxes.NewInboxRoute(w.start, w.wake)}
+		w.storeRoutes = []delivery.Route{outboxes.NewRoute(w.start, w.wake), outboxes.NewOwnerRoute(w.start, w.wake)}
 	}
 	declined = post.Requests
 	err = runWithTimeout(ctx, func(ctx context.Context) (err error) {

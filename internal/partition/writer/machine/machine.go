@@ -296,7 +296,7 @@ func (m *Machine) processLocally(now time.Time, requests []*delivery.Pending) Ac
 	if open = m.env.Turns.OrderRequests(now, view, open); len(open) == 0 {
 		return m.sleepFor(now, waitForInput, m.env.getDelay(policy.TurnRecheckInterval))
 	}
-	if isFirst := !m.hasPosted; !isFirst || view.Load.Group != 0 || view.Load.InboxCount != 0 {
+	if isFirst := !m.hasPosted; !isFirst || view.Load.Group != 0 || view.Load.SlotCount != 0 {
 		m.hasPosted = true
 		return Post{view, open, isFirst}
 	}

@@ -11,8 +11,6 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/base/telemetry"
 	"github.com/nuvola-fleet/ledger/internal/base/transport"
 	"github.com/nuvola-fleet/ledger/internal/policy"
-	"github.com/nuvola-fleet/ledger/internal/storeio"
-	"github.com/nuvola-fleet/ledger/objectstore"
 )
 
 // call is a running SendCall. The sender owns the fields until done is closed.
@@ -99,7 +97,7 @@ func (s *sender) listOpenCalls() (calls []*call) {
 // runRound sends the posting and the poll that are due, or waits until one is.
 func (s *sender) runRound(ctx context.Context, calls []*call) error {
 	var batch []*call
-	batchSize, pollDelay := 0, s.store.GetDelay(policy.InboxMemory)
+	batchSize, pollDelay := 0, s.store.GetDelay(policy.SlotMemory)
 	for _, c := range calls {
 		if time.Until(c.postAt) <= 0 && batchSize < maxBatchSize {
 			batch, batchSize = append(batch, c), batchSize+len(c.request)
@@ -128,24 +126,22 @@ func (s *sender) postCalls(ctx context.Context, batch []*call) error {
 	if known.slotCount == 0 {
 		return ErrClosed
 	}
-	name := s.getSlotName(s.start, s.Settings.GetRandom()%known.slotCount)
-	slot, err := s.store.GetObject(ctx, name, objectstore.NoETag)
-	if err != nil && !errors.Is(err, objectstore.ErrNotFound) {
+	slot, err := s.ReadRandomSlot(ctx, Address{Start: s.start}, known.slotCount)
+	if err != nil {
 		return err
 	}
+	entries := make([]postedCall, len(batch))
 	for range 2 {
-		now := s.store.GetConvergentMicros()
-		entries := slices.DeleteFunc(decodeSlot(slot.Body), func(c postedCall) bool { return !s.isWithin(policy.InboxMemory, now, c.postedAt) })
-		for _, c := range batch {
-			c.Header, c.postedAt = transport.NewHeader(c.ctx), now
-			entries = append(entries, c.postedCall)
+		for index, c := range batch {
+			c.Header = transport.NewHeader(c.ctx)
+			entries[index] = c.postedCall
 		}
-		var isOwn bool
-		if slot, isOwn, err = s.store.SwapObject(ctx, storeio.Swap{Name: name, Body: encodeSlot(entries), ExpectedETag: slot.ETag}); err != nil {
+		indexes, isStored, err := slot.addEntries(ctx, entries)
+		if err != nil {
 			return err
 		}
-		if isOwn || slices.Contains(decodeSlot(slot.Body), batch[0].postedCall) {
-			s.recordPosting(batch)
+		if isStored {
+			s.recordPostings(batch, indexes)
 			return nil
 		}
 		s.lostRaceCount++
@@ -154,16 +150,17 @@ func (s *sender) postCalls(ctx context.Context, batch []*call) error {
 	if err := background.SleepFor(ctx, s.Settings.AddJitter(s.store.GetDelay(policy.GetPutBackoff(s.lostRaceCount)))); err != nil {
 		return err
 	}
-	_, err = s.LoadView(ctx, s.start, policy.InboxMemory/2) // The owner may have added slots.
+	_, err = s.LoadView(ctx, s.start, policy.SlotMemory/2) // The owner may have added slots.
 	return err
 }
 
-func (s *sender) recordPosting(batch []*call) {
+func (s *sender) recordPostings(batch []*call, indexes []int) {
 	s.lostRaceCount = 0
-	s.Telemetry.AddCount(telemetry.OwnerMailboxCall, len(batch))
-	for _, c := range batch {
+	s.Telemetry.AddCount(telemetry.OwnerMailboxCall, len(indexes))
+	for _, index := range indexes {
+		c := batch[index]
 		c.postCount++
-		c.postAt = time.Now().Add(time.Duration(c.postCount+1) * s.store.GetDelay(policy.InboxMemory))
+		c.postAt = time.Now().Add(time.Duration(c.postCount+1) * s.store.GetDelay(policy.SlotMemory))
 		c.pollAt = time.Now().Add(s.getPollInterval() + 3*s.store.GetRoundTrip()) // The owner's poll, and its two PUTs.
 		if !c.needsReply {
 			c.setResult(nil, nil)

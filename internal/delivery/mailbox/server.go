@@ -3,7 +3,6 @@ package mailbox
 import (
 	"context"
 	"errors"
-	"math"
 	"slices"
 	"sync"
 	"time"
@@ -30,15 +29,14 @@ type server struct {
 	*Service
 	start string
 	owner Owner
+	// ctx ends when the mailbox closes.
+	ctx context.Context
 	// answered signals a new reply.
 	answered chan struct{}
 
 	mutex sync.Mutex
-	// namedAt has, for each slot, the last time at which the count of slots included it. It is zero unless a goroutine polls the slot.
-	namedAt [policy.MaxInboxCount]time.Time
-	// postRate is the PUTs per second of all slots, as of receivedAt.
-	postRate   float64
-	receivedAt time.Time
+	// calledAt is the time of the last call, or of the opening.
+	calledAt time.Time
 	// replies is in order of completion. storedAt has the end of the first PUT of each that has had one.
 	replies  []reply
 	storedAt []time.Time
@@ -48,14 +46,18 @@ type server struct {
 func (s *Service) ServeCalls(ctx context.Context, start string, owner Owner, postRate float64) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	v := &server{Service: s, start: start, owner: owner, answered: make(chan struct{}, 1), postRate: postRate, receivedAt: time.Now()}
+	v := &server{Service: s, start: start, owner: owner, ctx: ctx, answered: make(chan struct{}, 1), calledAt: time.Now()}
+	s.updateReader(Address{Start: start}, func(r *reader) {
+		r.postRate, r.receivedAt, r.server = max(r.getPostRateLocked(), postRate), time.Now(), v
+	})
+	defer s.updateReader(Address{Start: start}, func(r *reader) { r.server = nil })
 	eTag := objectstore.NoETag
 	for isOpen := true; isOpen && ctx.Err() == nil; {
 		startedAt := time.Now()
 		isOpen = owner.ShouldServe(v.getIdleTime())
 		var isStored bool
 		if eTag, isStored = v.writeReplyObject(ctx, eTag, isOpen); isOpen && isStored {
-			_ = background.SleepUnless(ctx, s.store.GetDelay(policy.InboxMemory/2), v.answered) // The loop condition checks ctx.
+			_ = background.SleepUnless(ctx, s.store.GetDelay(policy.SlotMemory/2), v.answered) // The loop condition checks ctx.
 		}
 		_ = background.SleepFor(ctx, s.getPollInterval()*2/3-time.Since(startedAt))
 	}
@@ -64,14 +66,17 @@ func (s *Service) ServeCalls(ctx context.Context, start string, owner Owner, pos
 func (v *server) getIdleTime() time.Duration {
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
-	return time.Since(v.receivedAt)
+	return time.Since(v.calledAt)
 }
 
 // writeReplyObject sends one PUT, and returns the ETag for the next.
 func (v *server) writeReplyObject(ctx context.Context, eTag objectstore.ETag, isOpen bool) (_ objectstore.ETag, isStored bool) {
 	next := replyObject{writtenAt: v.store.GetConvergentMicros(), replies: v.listReplies()}
 	if isOpen {
-		next.slotCount = v.startPollingSlots(ctx)
+		v.updateReader(Address{Start: v.start}, func(r *reader) {
+			next.slotCount = r.getSlotCountLocked()
+			r.startPollingLocked(next.slotCount, policy.MailboxTimeout+policy.SlotMemory) // A caller's cached status may include a slot for that long.
+		})
 	}
 	ctx, cancel := context.WithTimeout(ctx, v.store.GetDelay(policy.MailboxTimeout))
 	defer cancel()
@@ -94,11 +99,11 @@ func (v *server) writeReplyObject(ctx context.Context, eTag objectstore.ETag, is
 	return current.ETag, isStored
 }
 
-// listReplies drops the replies that have been stored for policy.InboxMemory, or exceed maxBatchSize, and returns the others.
+// listReplies drops the replies that have been stored for policy.SlotMemory, or exceed maxBatchSize, and returns the others.
 func (v *server) listReplies() []reply {
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
-	index, retention := len(v.replies), v.store.GetDelay(policy.InboxMemory)
+	index, retention := len(v.replies), v.store.GetDelay(policy.SlotMemory)
 	for size := 0; index > 0 && size < maxBatchSize && (index > len(v.storedAt) || time.Since(v.storedAt[index-1]) < retention); index-- {
 		size += len(v.replies[index-1].payload)
 	}
@@ -106,76 +111,22 @@ func (v *server) listReplies() []reply {
 	return slices.Clone(v.replies)
 }
 
-// startPollingSlots returns the count of slots for the current rate, and makes sure that each has a goroutine.
-func (v *server) startPollingSlots(ctx context.Context) uint64 {
+// startHandler gives a refused call no goroutine.
+func (v *server) startHandler(c postedCall) {
 	v.mutex.Lock()
-	defer v.mutex.Unlock()
-	slotCount := policy.GetInboxCount(v.getPostRateLocked(), v.store.GetSlowRoundTrip())
-	for index := range slotCount {
-		if v.namedAt[index].IsZero() {
-			v.Tasks.StartGoroutine(func(context.Context) { v.pollSlot(ctx, index) })
-		}
-		v.namedAt[index] = time.Now()
+	v.calledAt = time.Now()
+	v.mutex.Unlock()
+	if !v.Overload.ReserveHandler(c.Priority, len(c.request)) {
+		v.addReply(c, nil, transport.ErrOverloaded)
+		return
 	}
-	return slotCount
-}
-
-func (v *server) getRateWindow() float64 { return v.store.GetDelay(policy.MailboxTimeout).Seconds() }
-
-func (v *server) getPostRateLocked() float64 {
-	return v.postRate * math.Exp(-time.Since(v.receivedAt).Seconds()/v.getRateWindow())
-}
-
-func (v *server) pollSlot(ctx context.Context, index uint64) {
-	name, eTag := v.getSlotName(v.start, index), objectstore.NoETag
-	var known []postedCall
-	for postCount := 0; v.continuePolling(index, postCount) && background.SleepFor(ctx, v.Settings.AddJitter(v.getPollInterval())) == nil; {
-		object, err := v.store.GetObject(ctx, name, eTag)
-		if postCount = 0; err == nil {
-			calls := decodeSlot(object.Body)
-			postCount = v.startHandlers(ctx, slices.DeleteFunc(slices.Clone(calls), func(c postedCall) bool {
-				// The first GET returns the calls of an earlier period.
-				return slices.Contains(known, c) || eTag == objectstore.NoETag && !v.isWithin(policy.MailboxTimeout, v.store.GetConvergentMicros(), c.postedAt)
-			}))
-			eTag, known = object.ETag, calls
-		} else if !errors.Is(err, objectstore.ErrNotFound) && !errors.Is(err, objectstore.ErrNotModified) {
-			v.Telemetry.ReportFailure(ctx, "read mailbox", err)
-		}
-	}
-}
-
-// continuePolling counts postCount PUTs of a slot, and reports whether a caller's cached status may still include that slot.
-func (v *server) continuePolling(index uint64, postCount int) bool {
-	v.mutex.Lock()
-	defer v.mutex.Unlock()
-	if postCount > 0 {
-		v.postRate, v.receivedAt = v.getPostRateLocked()+float64(postCount)/v.getRateWindow(), time.Now()
-	}
-	if time.Since(v.namedAt[index]) > v.store.GetDelay(policy.MailboxTimeout+policy.InboxMemory) {
-		v.namedAt[index] = time.Time{}
-	}
-	return !v.namedAt[index].IsZero()
-}
-
-// startHandlers returns the count of PUTs that have posted calls. A refused call gets no goroutine.
-func (v *server) startHandlers(ctx context.Context, calls []postedCall) (postCount int) {
-	for index, c := range calls {
-		if index == 0 || c.postedAt != calls[index-1].postedAt {
-			postCount++
-		}
-		if !v.Overload.ReserveHandler(c.Priority, len(c.request)) {
-			v.addReply(c, nil, transport.ErrOverloaded)
-			continue
-		}
-		v.Tasks.StartGoroutine(func(context.Context) {
-			defer v.Overload.ReleaseHandler(len(c.request))
-			ctx, cancel := c.NewContext(ctx, time.Now())
-			defer cancel()
-			payload, err := v.owner.HandleCall(ctx, []byte(c.request))
-			v.addReply(c, payload, err)
-		})
-	}
-	return postCount
+	v.Tasks.StartGoroutine(func(context.Context) {
+		defer v.Overload.ReleaseHandler(len(c.request))
+		ctx, cancel := c.NewContext(v.ctx, time.Now())
+		defer cancel()
+		payload, err := v.owner.HandleCall(ctx, []byte(c.request))
+		v.addReply(c, payload, err)
+	})
 }
 
 func (v *server) addReply(c postedCall, payload []byte, err error) {

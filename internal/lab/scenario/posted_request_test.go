@@ -12,10 +12,28 @@ import (
 
 func matchInbox(request scenario.Request) bool { return strings.Contains(request.Name, "/outboxes/0/") }
 
+// runInBothFormats passes a matcher for the slots that take the requests in that format, and requires that the others stay unused.
+func runInBothFormats(t *testing.T, script func(c *cluster, matchSlot scenario.Matcher)) {
+	for name, options := range map[string][]ledger.Option{"format3": {withCombining}, "format2": {withCombining, withFormat2}} {
+		t.Run(name, func(t *testing.T) {
+			runScenario(t, threePartitions, func(c *cluster) {
+				matchSlot, matchUnused := matchMailboxSlot, matchInbox
+				if name == "format2" {
+					matchSlot, matchUnused = matchUnused, matchSlot
+				}
+				script(c, matchSlot)
+				for objectName := range c.readAllObjects() {
+					requireEqual(c.t, objectName+" is a slot of the other format", matchUnused(scenario.Request{Name: objectName}), false)
+				}
+			}, options...)
+		})
+	}
+}
+
 func TestStoreOnlyInstanceCommitsToBusyOwner(t *testing.T) {
 	for name, load := range map[string]closure{"adds": incrementValues("a"), "closures": rewriteCounters("a")} {
 		t.Run(name, func(t *testing.T) {
-			runScenario(t, threePartitions, func(c *cluster) {
+			runInBothFormats(t, func(c *cluster, _ scenario.Matcher) {
 				f, writer := c.openFleet(3), c.openInstance(ledger.WithoutCombinerRole())
 				writer.commitValues("a=0")
 				stopLoops := c.startClosedLoops(f.members, 3, load)
@@ -29,23 +47,23 @@ func TestStoreOnlyInstanceCommitsToBusyOwner(t *testing.T) {
 				commitCount, _ := stopLoops()
 				c.requireCounter("a", commitCount+6, 200)
 
-				// The last revision still names an inbox.
+				// The last revision still names a slot.
 				time.Sleep(10 * time.Second)
 				writer.requireCommitWithin(2, incrementValues("a"))
-			}, withCombining)
+			})
 		})
 	}
 }
 
-func TestUnusedInboxCostsFewGets(t *testing.T) {
-	runScenario(t, threePartitions, func(c *cluster) {
+func TestUnusedSlotCostsFewGets(t *testing.T) {
+	runInBothFormats(t, func(c *cluster, matchSlot scenario.Matcher) {
 		f := c.openFleet(3)
 		owner, _ := f.selectRoles("a")
 		stopLoops := c.startClosedLoops(f.members, 1, incrementValues("a"))
 		time.Sleep(5 * time.Second)
 		stopLoops()
-		if count := len(owner.GetRequests(matchInbox)); count == 0 || count > 55 {
-			c.t.Errorf("the owner sent %d requests for inboxes in 5 s, expected 1 to 55", count)
+		if count := len(owner.GetRequests(matchSlot)); count == 0 || count > 55 {
+			c.t.Errorf("the owner sent %d requests for slots in 5 s, expected 1 to 55", count)
 		}
 		time.Sleep(2 * time.Second)
 		owner.ClearRequests()
@@ -53,8 +71,8 @@ func TestUnusedInboxCostsFewGets(t *testing.T) {
 			owner.requireValues("a2=" + absent)
 			time.Sleep(time.Second)
 		}
-		requireEqual(c.t, "requests for inboxes of an idle head", len(owner.GetRequests(matchInbox)), 0)
-	}, withCombining)
+		requireEqual(c.t, "requests for slots of an idle head", len(owner.GetRequests(matchSlot)), 0)
+	})
 }
 
 func TestCombinerReturnsHeadToItsOwner(t *testing.T) {
@@ -70,15 +88,15 @@ func TestCombinerReturnsHeadToItsOwner(t *testing.T) {
 	}, withCombining)
 }
 
-// The owner has read the request from the inbox, and continues after its sender has reported the rejection.
-func TestSenderRecordsRejectionOfRequestInInbox(t *testing.T) {
-	runScenario(t, threePartitions, func(c *cluster) {
+// The owner has read the request from the slot, and continues after its sender has reported the rejection.
+func TestSenderRecordsRejectionOfRequestInSlot(t *testing.T) {
+	runInBothFormats(t, func(c *cluster, matchSlot scenario.Matcher) {
 		f, writer := c.openFleet(3), c.openInstance()
 		owner, _ := f.selectRoles("a")
 		writer.commitValues("a=1")
 		stopLoops := c.startClosedLoops(f.members, 1, incrementValues("a2"))
 		time.Sleep(2 * time.Second)
-		late := owner.SuspendRequests(matchInbox)
+		late := owner.SuspendRequests(matchSlot)
 		stopLoops()
 		writer.requireFailure(ledger.ErrKeyExists, insertValue("a", "rejected"))
 		writer.requireEvent("combining:bypassed")
@@ -87,7 +105,7 @@ func TestSenderRecordsRejectionOfRequestInInbox(t *testing.T) {
 		time.Sleep(time.Second)
 		owner.requireEvent("combining:received")
 		c.requireHistory("a", "1", absent)
-	}, withCombining)
+	})
 }
 
 func TestMemberThatCombinesReturnsHeadAfterPartitionHeals(t *testing.T) {

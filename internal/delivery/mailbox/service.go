@@ -1,10 +1,12 @@
-// Package mailbox carries calls to the owner of a head through the store, while no member is reachable. See journal/peer-cut.md.
+// Package mailbox carries requests and calls to the owner of a head through the store. See journal/one-store-route.md.
 //
-// Callers add calls to the slots of a mailbox with conditional PUTs. The owner polls the slots, and writes
-// the reply object, which callers poll. That also has the count of slots and a partial view of the head.
+// Senders add entries to the slots of a mailbox with conditional PUTs, and the owner polls the slots. An entry is either of:
+//   - A request, from an instance that cannot call the owner. The head has the count of slots, and the result.
+//   - A call, from a member that reaches no other. While the mailbox is open for calls, the owner
+//     writes the reply object, which has the replies, the count of slots and a partial view of the head.
 //
-// Like the network, a mailbox may lose, repeat or delay a call, and two members may serve it at once. A reply always comes
-// from a handler that started after its call. Clocks only decide when a call is dropped, and whether a mailbox counts as open.
+// Like the network, a mailbox may lose, repeat or delay an entry, and two members may serve it at once. A reply always comes
+// from a handler that started after its call. Clocks only decide when an entry is dropped, and whether a mailbox counts as open.
 package mailbox
 
 import (
@@ -12,6 +14,7 @@ import (
 	"errors"
 	"fmt"
 	"strings"
+	"sync"
 	"time"
 
 	lru "github.com/hashicorp/golang-lru/v2"
@@ -47,6 +50,10 @@ type Service struct {
 	statuses    *lru.Cache[string, status]
 	statusReads background.SharedCalls[string, status]
 	senders     keyed.Map[senderState]
+
+	receiveRequests func(context.Context, []*head.Request)
+	readerMutex     sync.Mutex
+	readers         map[Address]*reader
 }
 
 // status is what a GET of a reply object has returned at readAt. slotCount is 0 if the mailbox is closed.
@@ -56,21 +63,16 @@ type status struct {
 	readAt    time.Time
 }
 
-// NewService returns a Service. It sends no request until it is used.
-func NewService(store *storeio.Client, names storeio.Names) *Service {
+// NewService returns a Service. It sends no request until it is used. receiveRequests gets the requests of each slot in order.
+func NewService(store *storeio.Client, names storeio.Names, receiveRequests func(context.Context, []*head.Request)) *Service {
 	statuses, _ := lru.New[string, status](maxStatusCount) // New fails only for a size below 1.
-	return &Service{Services: store.Services, store: store, names: names, statuses: statuses}
+	return &Service{Services: store.Services, store: store, names: names, statuses: statuses, receiveRequests: receiveRequests, readers: map[Address]*reader{}}
 }
 
 // getPrefix returns a prefix among the outboxes, because an erasure overwrites every object there.
 func (s *Service) getPrefix(start string) string {
 	id := head.GetID(start)
 	return fmt.Sprintf("%s%x/", s.names.GetAllOutboxesPrefix(), id[:])
-}
-
-// getSlotName gives each slot a directory. Stores place a directory on one server, and a few whole mailboxes would overload that.
-func (s *Service) getSlotName(start string, index uint64) string {
-	return fmt.Sprintf("%s%d/slot", s.getPrefix(start), index)
 }
 
 func (s *Service) getReplyObjectName(start string) string { return s.getPrefix(start) + "replies" }
@@ -85,7 +87,7 @@ func (s *Service) IsKnownOpen(start string) bool {
 func (s *Service) LoadView(ctx context.Context, start string, maxAge policy.Delay) (string, error) {
 	known, found := s.statuses.Get(start)
 	if known.slotCount == 0 {
-		maxAge = policy.InboxInterval
+		maxAge = policy.SlotPollInterval
 	}
 	if !found || time.Since(known.readAt) >= s.store.GetDelay(maxAge) {
 		var err error
@@ -113,7 +115,7 @@ func (s *Service) readReplyObject(ctx context.Context, start string) (status, []
 	decoded := decodeReplyObject(object.Body)
 	current := status{readAt: time.Now()}
 	if s.isWithin(policy.MailboxTimeout, decoded.writtenAt, requestedAt) || s.isWithin(policy.MailboxTimeout, decoded.writtenAt, s.store.GetConvergentMicros()) {
-		current.slotCount, current.view = min(decoded.slotCount, policy.MaxInboxCount), strings.Clone(decoded.view)
+		current.slotCount, current.view = min(decoded.slotCount, policy.MaxSlotCount), strings.Clone(decoded.view)
 	}
 	s.statuses.Add(strings.Clone(start), current)
 	return current, decoded.replies, nil
@@ -121,7 +123,7 @@ func (s *Service) readReplyObject(ctx context.Context, start string) (status, []
 
 // getPollInterval returns the pause between two polls of one object. It does not grow on a slow store, whose GETs space the polls already.
 func (s *Service) getPollInterval() time.Duration {
-	return min(s.store.GetDelay(policy.InboxInterval), time.Duration(policy.InboxInterval))
+	return min(s.store.GetDelay(policy.SlotPollInterval), time.Duration(policy.SlotPollInterval))
 }
 
 // EstimateCallTime returns the time within which most calls have a reply: the GET and the PUT of a slot, its poll, two PUTs and a poll.

@@ -1,0 +1,178 @@
+package mailbox
+
+import (
+	"context"
+	"errors"
+	"math"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/nuvola-fleet/ledger/internal/base/background"
+	"github.com/nuvola-fleet/ledger/internal/base/telemetry"
+	"github.com/nuvola-fleet/ledger/internal/format/head"
+	"github.com/nuvola-fleet/ledger/internal/policy"
+	"github.com/nuvola-fleet/ledger/objectstore"
+)
+
+// reader is an owner's state for the slots of one address. Service.readerMutex guards it.
+type reader struct {
+	*Service
+	address Address
+	// server answers the calls. It is nil unless ServeCalls is running.
+	server *server
+	// revision is the last one that was passed to PollSlots.
+	revision uint64
+	// pollUntil has, for each slot, the time from which no sender uses it. It is zero unless a goroutine polls the slot.
+	pollUntil   [policy.MaxSlotCount]time.Time
+	polledCount uint64
+	// postRate is the PUTs per second of all slots, as of receivedAt.
+	postRate   float64
+	receivedAt time.Time
+}
+
+// updateReader calls change with the reader of address. It keeps that only while it has a slot or a server.
+func (s *Service) updateReader(address Address, change func(*reader)) {
+	s.readerMutex.Lock()
+	defer s.readerMutex.Unlock()
+	r := s.readers[address]
+	if r == nil {
+		address.Start = strings.Clone(address.Start)
+		r = &reader{Service: s, address: address}
+		s.readers[address] = r
+	}
+	if change(r); r.polledCount == 0 && r.server == nil {
+		delete(s.readers, address)
+	}
+}
+
+// SelectSlotCount returns how many slots of address take the current rate of postings with few lost races.
+func (s *Service) SelectSlotCount(address Address) uint64 {
+	s.readerMutex.Lock()
+	defer s.readerMutex.Unlock()
+	if r := s.readers[address]; r != nil {
+		return r.getSlotCountLocked()
+	}
+	return 1
+}
+
+// PollSlots reads the slots that h names for policy.SlotMemory, unless it has had that revision or a later one.
+func (s *Service) PollSlots(h *head.Contents) {
+	s.updateReader(GetRequestAddress(h), func(r *reader) {
+		if h.Revision > r.revision {
+			r.revision = h.Revision
+			r.startPollingLocked(min(h.Load.SlotCount, policy.MaxSlotCount), policy.SlotMemory)
+		}
+	})
+}
+
+func (r *reader) startPollingLocked(slotCount uint64, duration policy.Timeout) {
+	until := time.Now().Add(r.store.GetDelay(duration))
+	for index := range slotCount {
+		if r.pollUntil[index].IsZero() {
+			r.polledCount++
+			r.Tasks.StartGoroutine(func(ctx context.Context) { r.pollSlot(ctx, index) })
+		}
+		if until.After(r.pollUntil[index]) {
+			r.pollUntil[index] = until
+		}
+	}
+}
+
+func (r *reader) getSlotCountLocked() uint64 {
+	return policy.GetSlotCount(r.getPostRateLocked(), r.store.GetSlowRoundTrip())
+}
+
+// getRateWindowLocked is longer with a server, because callers keep a count of slots for that long.
+func (r *reader) getRateWindowLocked() float64 {
+	if r.server != nil {
+		return r.store.GetDelay(policy.MailboxTimeout).Seconds()
+	}
+	return r.store.GetDelay(policy.SlotMemory).Seconds() / 2
+}
+
+func (r *reader) getPostRateLocked() float64 {
+	return r.postRate * math.Exp(-time.Since(r.receivedAt).Seconds()/r.getRateWindowLocked())
+}
+
+// slotContent is what an owner has read of one slot.
+type slotContent struct {
+	eTag     objectstore.ETag
+	postings []postingID
+}
+
+// postingID has the time too, because a call that is posted again keeps its id.
+type postingID struct{ id, postedAt uint64 }
+
+func (r *reader) pollSlot(ctx context.Context, index uint64) {
+	var known slotContent
+	for isNamed := true; isNamed; {
+		startedAt, pause := time.Now(), time.Duration(0)
+		postCount := r.dispatchEntries(ctx, r.readNewEntries(ctx, index, &known))
+		r.updateReader(r.address, func(*reader) {
+			if postCount > 0 {
+				r.postRate, r.receivedAt = r.getPostRateLocked()+float64(postCount)/r.getRateWindowLocked(), time.Now()
+			}
+			switch isNamed = ctx.Err() == nil && time.Now().Before(r.pollUntil[index]); {
+			case !isNamed:
+				r.pollUntil[index], r.polledCount = time.Time{}, r.polledCount-1
+			case r.server != nil:
+				pause = r.Settings.AddJitter(r.getPollInterval())
+			case time.Since(r.receivedAt) < r.store.GetDelay(policy.SlotMemory):
+				pause = r.store.GetDelay(policy.GetSlotPollInterval(r.polledCount)) - time.Since(startedAt)
+			default:
+				pause = r.store.GetDelay(policy.SlotPollInterval) - time.Since(startedAt)
+			}
+		})
+		_ = background.SleepFor(ctx, pause) // The next iteration checks ctx.
+	}
+}
+
+// readNewEntries returns the entries of a slot that known lacks, and updates known.
+func (r *reader) readNewEntries(ctx context.Context, index uint64, known *slotContent) (added []postedCall) {
+	ctx, cancel := context.WithTimeout(ctx, r.store.GetDelay(policy.CombinerRequestTimeout))
+	defer cancel()
+	object, err := r.store.GetObject(ctx, r.getSlotName(r.address, index), known.eTag)
+	if err != nil {
+		if !errors.Is(err, objectstore.ErrNotFound) && !errors.Is(err, objectstore.ErrNotModified) {
+			r.Telemetry.ReportFailure(ctx, "read mailbox", err)
+		}
+		return nil
+	}
+	next := slotContent{eTag: object.ETag}
+	for _, c := range r.address.decodeEntries(object.Body) {
+		// The first GET returns the entries of an earlier period. A sender whose clock is only wrong posts again.
+		isOld := known.eTag == objectstore.NoETag && !r.isWithin(policy.MailboxTimeout, r.store.GetConvergentMicros(), c.postedAt)
+		id := postingID{c.id, c.postedAt}
+		if next.postings = append(next.postings, id); !isOld && !slices.Contains(known.postings, id) {
+			added = append(added, c)
+		}
+	}
+	*known = next
+	return added
+}
+
+// dispatchEntries returns the count of PUTs that have posted entries. Without a server it drops the calls, whose callers find the mailbox closed.
+func (r *reader) dispatchEntries(ctx context.Context, entries []postedCall) (postCount int) {
+	if len(entries) == 0 {
+		return 0
+	}
+	var current *server
+	r.updateReader(r.address, func(*reader) { current = r.server })
+	var requests []*head.Request
+	for index, c := range entries {
+		if index == 0 || head.GetDistance(c.postedAt, entries[index-1].postedAt) > 1 { // The serial numbers in an inbox differ by 1.
+			postCount++
+		}
+		if request := decodeRequest(c.request); request != nil {
+			r.Telemetry.CountEvent(telemetry.CombineReceived)
+			requests = append(requests, request)
+		} else if current != nil {
+			current.startHandler(c)
+		}
+	}
+	ctx, cancel := context.WithTimeout(ctx, r.store.GetDelay(policy.CombinerRequestTimeout))
+	defer cancel()
+	r.receiveRequests(ctx, requests)
+	return postCount
+}

@@ -1,0 +1,41 @@
+package policy
+
+import "time"
+
+const (
+	// SlotPollInterval is between an owner's reads of a busy head's slots from SlotMemory after
+	// the last request in them. That costs 3% of the head's PUTs. All polls of a mailbox follow from it.
+	SlotPollInterval = Interval(150 * time.Millisecond)
+	// SlotMemory is also how long a request stays in a slot, and how long an owner reads one that the head no longer names.
+	SlotMemory = Timeout(time.Second)
+	// MailboxTimeout is the age of its reply object from which a mailbox counts as closed.
+	MailboxTimeout = 3 * SlotMemory
+	// MaxSlotCount bounds the slots of one head.
+	MaxSlotCount = 64
+)
+
+// GetMinSlotRevisionRate returns the PUTs per second from which a second writer loses most races for a head.
+func GetMinSlotRevisionRate(roundTrip time.Duration) float64 { return ScaleRate(8, roundTrip) }
+
+// GetMailboxOpeningTimeout returns for how long after its last reply one of memberCount members waits for a mailbox to open, because
+// the owner may detect its isolation later. The more members there are, the more it costs if all read the heads meanwhile.
+func GetMailboxOpeningTimeout(memberCount int) Timeout {
+	return MailboxTimeout * Timeout(min(memberCount, MaxSlotCount)) / MaxSlotCount
+}
+
+// GetSlotCount returns how many slots take writeRate PUTs per second with few lost races.
+func GetSlotCount(writeRate float64, roundTrip time.Duration) uint64 {
+	return min(1+uint64(writeRate/ScaleRate(2.5, roundTrip)), MaxSlotCount)
+}
+
+// GetSlotPollInterval returns the time between an owner's reads of each of slotCount slots that are in use. A few senders
+// get a low latency. A whole fleet without peer traffic gets a bounded rate of GETs.
+func GetSlotPollInterval(slotCount uint64) Interval {
+	return min(SlotPollInterval*Interval(max(min(slotCount, MaxSlotCount), 6))/30, SlotPollInterval)
+}
+
+// ArePostedRequestsCostly reports whether an owner that is not isolated opens the mailbox of a head with slotCount for calls. The sender of a
+// request has its result sooner, but downloads the head and its nodes. That is affordable in a small fleet, or for a few senders.
+func ArePostedRequestsCostly(slotCount uint64, memberCount int) bool {
+	return memberCount > MaxSlotCount && slotCount > MaxSlotCount/8
+}
