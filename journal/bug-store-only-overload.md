@@ -1,20 +1,39 @@
-# Store-only mode does not hold the full load
+# Store-only mode did not recover from an overload
 
-**Open.** [Earlier attempts](peer-full-load.md#what-still-fails) raised the answered publishes at full load from 76% to 98.3%. No further fix was attempted, for the load or for the recovery: there was no cluster on which to check one.
+**Found by** the model-run benchmarks at full load, where the fleet had not recovered from a restart or an overload after 15 s.
 
-**Found by** the model-run benchmarks at full load.
+**Reproduction.** The busiest org on 24 instances in virtual time, which use 1,000 requests per second if they can. The store serves 800, and queues requests for up to 10 s.
+After 8 s at four times the load, 0 to 46% of the publishes succeeded 15 s later. Some fleets recovered for a few seconds and collapsed again.
 
-**Symptom.** Commits are refused at a load that peer mode holds on the same store. The fleet does not recover from a restart or an overload in 15 s. [Performance](../docs/performance.md#store-only-mode) has the figures.
+**Cause.** A count of requests by kind showed no storm of retries. Three quarters were GETs of heads, at a steady latency of 0.7 to 1 s. An instance overlaps up to 8 GETs of one head, and
+that count does not fall as the latency rises. The queue therefore settles at the sum of those windows. A steady latency counts as a slow store and not as an overload,
+so nothing reduced the load. Reads succeeded, and a publish, which takes five round trips and loses races, timed out.
 
-**Cause.** Each instance reads the busy heads and their nodes itself, so the storage nodes of those heads are saturated. Retries and hedges then take
-the capacity that a recovery needs. Sharing those reads between instances is what peer mode does.
+**Fix.** The window shrinks with the fourth power of the latency above 1.6 times its lowest median. It needs no verdict on the cause, because it refuses no call.
+The latency is a median that moves 10% toward each sample. The existing estimate lags by 128 samples.
 
-**Test.** `TestStoreOnlyModeHoldsLoadOfPeerMode` is an expected failure. It runs the busiest org on 24 instances, against a store with twice the capacity that
-peer mode needs. Store-only mode needs five times as many requests.
+Four seeds each, unless noted. The last column is a store of unlimited capacity that answers 500 ms later for 15 s.
 
-`TestStoreOnlyModeRecoversFromOverloadOfQueueingStore` is the expected failure for the recovery. Its store has 800 requests per second, and gets 8 s of four times the load. If the store refuses
-requests after 100 ms, at least 95% of the publishes succeed 15 s later (70 runs). If it queues them for 10 s, 0 to 69% did in twelve runs.
-In 2 of 90 further runs that fleet recovered, which fails an expected failure. The test therefore requires that each of eight fleets recovers, and ends at the first that does not.
+| When the latency has risen | Publishes 15 to 20 s after the overload | In the next 15 s | On the slow store |
+| --- | --- | --- | --- |
+| Nothing changes, as before | 0-46% | 0-48% | 91-96% (2 seeds) |
+| **A window of 1**, 16 seeds | **96-100%** | **100%** | **86-94%** (4 seeds) |
+| Also no duplicate requests | 99-100% | 100% | 86-88% |
+| Also no early Commits | 100% | 100% | **64-70%** (2 seeds) |
+| Also no hedges, with the second power | 90-97% | 100% | Not run |
+| A window of 2, and no duplicates | 91-100%, but 36-100% in the 5 s before | 99-100% | 85-87% |
 
-That collapse does not need the overload: with a queue of 3 s and 800 or 900 requests per second, the normal load also ended at 45 to 54%. From 1,000 requests per second, the fleet had recovered
-from overloads after 15 s, apart from one run with 99.3%. One of six runs with a restart had not. Whether the real store's slow recovery has this cause is not established.
+| Other disturbances, with 900 requests per second | Before (2 seeds) | Now |
+| --- | --- | --- |
+| From 15 s after a stall of 15 s | 77-84% | 100% (8 seeds) |
+| From 15 s after a restart of all instances | 55-60% | 99-100% |
+
+**Wrong guess.** That everything which only saves time should stop. Early Commits save a slow store the round trips that it lacks, and without hedges the limit on calls starts later.
+
+**Cost.** On the slow store, the `poll` p50 rises from 660 to 830 ms. An instance that starts during an overload takes that latency as its lowest, and shrinks its window less.
+
+**What remains is a limit.** Each instance reads the busy heads itself, so store-only mode needs five times the requests of peer mode. With 650 requests per second, 87 to 99% of the publishes
+succeed after the overload. The recovery at full load on real machines has not been measured again.
+
+**Tests.** `TestStoreOnlyModeRecoversFromOverloadOfQueueingStore` was the expected failure. `TestStoreOnlyModeRecoversFromStallOfQueueingStore` is new.
+`TestStoreOnlyModeNeedsMoreStoreCapacityThanPeerMode` replaces the expected failure that asked for the capacity of peer mode.

@@ -14,6 +14,11 @@ import (
 // IsCongested reports whether the store keeps refusing requests for name, or leaving them unanswered.
 func (c *Client) IsCongested(name string) bool { return c.Overload.Objects.GetInterval(name) > 0 }
 
+// GetSpareShare is overload.State.GetSpareShare for the latest GETs.
+func (c *Client) GetSpareShare() float64 {
+	return c.Overload.GetSpareShare(time.Duration(c.getLatency.recentMedian.Load()))
+}
+
 // maySpeculate reports whether a request for name that only saves time is worth its load.
 func (c *Client) maySpeculate(name string) bool {
 	return !c.Overload.IsOverloaded() && !c.IsCongested(name)

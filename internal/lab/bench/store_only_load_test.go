@@ -5,14 +5,13 @@ import (
 	"time"
 
 	"github.com/nuvola-fleet/ledger/internal/lab/bench/report"
-	"github.com/nuvola-fleet/ledger/internal/lab/knownbug"
 )
 
-// For the busiest org, peer mode needs about 200 requests per second, and store-only mode about 1,000.
-func TestStoreOnlyModeHoldsLoadOfPeerMode(t *testing.T) {
+// For the busiest org, peer mode needs about 200 requests per second, and store-only mode about 1,000. docs/limits.md states that.
+func TestStoreOnlyModeNeedsMoreStoreCapacityThanPeerMode(t *testing.T) {
 	t.Parallel()
-	const requestRate = 400
-	runLoad := func(usesPeers bool) map[string]report.Operation {
+	const peerRequestRate, storeOnlyRequestRate = 400, 1000
+	runLoad := func(usesPeers bool, requestRate float64) map[string]report.Operation {
 		options := *NewOptions()
 		options.Workload, options.Scale, options.RecordCount, options.UsesPeers = "fleet", 0.1, 1, usesPeers
 		options.TopOrgCount, options.InstanceCount = 1, 24
@@ -23,9 +22,9 @@ func TestStoreOnlyModeHoldsLoadOfPeerMode(t *testing.T) {
 		checkNoViolations(t, result)
 		return result.Phases[1].Operations
 	}
-	bug := knownbug.ExpectFailure(t, "store-only-overload")
-	requireAllAnswered(t, runLoad(true))
-	if publish := runLoad(false)["publish"]; publish.SuccessRatio < 0.999 {
-		bug.Errorf("publish: successRatio=%g errors=%v, expected at least 0.999", publish.SuccessRatio, publish.Errors)
+	requireAllAnswered(t, runLoad(true, peerRequestRate))
+	requireAllAnswered(t, runLoad(false, storeOnlyRequestRate))
+	if publish := runLoad(false, peerRequestRate)["publish"]; publish.SuccessRatio < 0.4 || publish.SuccessRatio >= 0.999 {
+		t.Errorf("publish beyond the capacity: successRatio=%g errors=%v, expected at least 0.4 and less than 0.999", publish.SuccessRatio, publish.Errors)
 	}
 }

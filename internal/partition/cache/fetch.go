@@ -52,7 +52,8 @@ func (h storedHead) GetFetchInterval(outstandingCount int) (interval time.Durati
 	if h.store.Settings.Peers != nil {
 		interval = h.store.GetDelay(policy.OwnerFetchInterval)
 	}
-	return interval, outstandingCount >= delivery.MaxFetchCount || outstandingCount > 0 && (h.store.Overload.IsFallingBack() || h.store.IsCongested(h.GetName(h.start)))
+	maxCount := int(delivery.MaxFetchCount * h.store.GetSpareShare())
+	return interval, outstandingCount > 0 && (outstandingCount >= maxCount || h.store.Overload.IsFallingBack() || h.store.IsCongested(h.GetName(h.start)))
 }
 
 func (h storedHead) FetchView(ctx context.Context, beginRequest func() (uint64, time.Time)) error {
