@@ -12,7 +12,6 @@ import (
 	"github.com/nuvola-fleet/ledger"
 	"github.com/nuvola-fleet/ledger/internal/base/config"
 	"github.com/nuvola-fleet/ledger/internal/lab/jobtest"
-	"github.com/nuvola-fleet/ledger/internal/lab/knownbug"
 	"github.com/nuvola-fleet/ledger/internal/txn"
 	"github.com/nuvola-fleet/ledger/ledgertest"
 	"github.com/nuvola-fleet/ledger/table"
@@ -62,7 +61,7 @@ func TestIdempotencyRecordIsNotTakenForOrigin(t *testing.T) {
 	}
 }
 
-// The third release accepts such a key, and also exports a stored origin as a record with one.
+// Version 0.3 accepts such a key, and also exports a stored origin as a record with one.
 func TestImportAcceptsOnlyOriginsUnderOriginSuffix(t *testing.T) {
 	for result, expectedErr := range map[string]error{"result": ledger.ErrInvalidArgument, txn.EncodeOrigin(txn.Origin{Timestamp: 1}): nil} {
 		synctest.Test(t, func(t *testing.T) {
@@ -84,11 +83,11 @@ func TestImportAcceptsOnlyOriginsUnderOriginSuffix(t *testing.T) {
 	}
 }
 
-// The input has each origin on a line of its own, as the third release exports it.
-func TestReplayKeepsOriginThatThirdReleaseExported(t *testing.T) {
+// The input has each origin on a line of its own, as version 0.3 exports it.
+func TestReplayKeepsOriginThatVersion03Exported(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const callCount = 200
-		bug, group := knownbug.ExpectFailure(t, "idempotency-key-matches-origin"), table.NewGroup[int64]("orgs")
+		group := table.NewGroup[int64]("orgs")
 		db := ledgertest.OpenDatabase(t, func(c *config.Config) { c.MaxHeadSize = 64 << 10 })
 		var input bytes.Buffer
 		requireResult(commitWrites(t, db, func(tx *ledger.Tx) { tx.PutValue("key", nil) }))(t)
@@ -110,7 +109,7 @@ func TestReplayKeepsOriginThatThirdReleaseExported(t *testing.T) {
 			if !commit.IsReplay {
 				t.Errorf("index=%d commit=%+v, expected a replay", index, commit)
 			} else if commit.Timestamp != 1 {
-				bug.Errorf("index=%d commit=%+v, expected timestamp 1", index, commit)
+				t.Errorf("index=%d commit=%+v, expected timestamp 1", index, commit)
 			}
 		}
 	})

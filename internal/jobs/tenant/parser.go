@@ -36,6 +36,8 @@ type ParentParser struct {
 	prefix     string
 	valueTypes [][]string
 	lastKey    string
+	// heldRecords may still get an origin. See visitRecord.
+	heldRecords []ParentRecord
 
 	hasCollectionRecord bool
 	maxEventTimestamp   uint64
@@ -46,7 +48,10 @@ func newInputError(format string, arguments ...any) error {
 }
 
 func (p *ParentParser) ReadInput(input io.Reader) error {
-	return (&transfer.Reader[parentLine]{Format: parentFormat, ParseLine: p.parseLine}).ReadLines(input)
+	if err := (&transfer.Reader[parentLine]{Format: parentFormat, ParseLine: p.parseLine}).ReadLines(input); err != nil {
+		return err
+	}
+	return p.releaseRecords("")
 }
 
 func (p *ParentParser) parseLine(line *parentLine) error {
@@ -109,10 +114,6 @@ func (p *ParentParser) parseRecord(line *parentLine) (err error) {
 	case record.Key <= p.lastKey:
 		return newInputError("the key is repeated or out of order; records must ascend as in an export")
 	case line.Key == nil:
-		// The third release exports a stored origin as a record.
-		if _, err := txn.SelectOrigin(&record.Entry, &record.Entry); err != nil && isOriginKey(p.parent, record.Key) {
-			return newInputError("the idempotency key ends with the reserved suffix %q", txn.OriginSuffix)
-		}
 		if record.origin, err = p.parseOrigin(line); err != nil {
 			return err
 		}
@@ -129,7 +130,7 @@ func (p *ParentParser) parseRecord(line *parentLine) (err error) {
 	if line.Key != nil && p.collection.Kind == tabletype.KindLog {
 		p.streams.AddRecord(record.Entry)
 	}
-	return p.visit(record)
+	return p.visitRecord(record, line.Key == nil)
 }
 
 func (p *ParentParser) parseKey(line *parentLine) (string, error) {
