@@ -12,6 +12,6 @@ and half of the closures timed out: a sum needs every queued add to succeed, so 
 
 **Fix.** The prediction is undone. A closure waits for the stored value, as in the third release.
 
-**Cost.** The [collapse beside adds](bug-hot-record-collapses.md) is open again.
+**Cost.** The [collapse beside adds](bug-hot-record-collapses.md) returned, until adds were batched.
 
 **Test.** `TestClosuresCommitBesideFailingAdds` had 96 timeouts with the prediction.

@@ -51,6 +51,8 @@ type Pending struct {
 	IsContended bool
 	// HasTurn marks a Commit that may have read the writes of the Commits with turns before it.
 	HasTurn bool
+	// IsPostponed marks a Commit without a turn that waits for the closures of a key to which it adds.
+	IsPostponed bool
 	// HasWaitedForKeys marks a request that an intent, a barrier or a turn has kept in the queue.
 	HasWaitedForKeys bool
 	// IsLatencyCritical justifies store requests that only save time.

@@ -15,6 +15,8 @@ const (
 	TurnRecheckInterval = Interval(5 * time.Millisecond)
 	// PrewriteDuration covers the wait for a PUT in flight and the PUT itself, in nearly all attempts. A read at an owner takes no longer.
 	PrewriteDuration = Interval(200 * time.Millisecond)
+	// MaxAddDelay is how long an add or a merge waits for the closures of its key. It is twice what one batch of them stops those for.
+	MaxAddDelay = 2 * PrewriteDuration
 	// ContentionMemory is for how long after a conflict or a wait the closures of a key take turns,
 	// and for how long after an unlocked read an instance renews the timestamp reservation.
 	ContentionMemory = Timeout(2 * time.Second)

@@ -183,12 +183,15 @@ func (a *attempt) announceWrites(ctx context.Context, all items) error {
 		return nil
 	}
 	hasOtherHead := slices.ContainsFunc(all.getRanges(), func(keys keyrange.Range) bool { return !t.View.Keys.ContainsRange(keys) })
-	if !hasOtherHead && (!a.partitions.Planner.ShouldSearchAhead(t.View, true) || len(selectAbsenceChecks(all.writes)) == 0 || !t.IsFromOwner) {
+	isPredictedUpload := func(write head.Write) bool {
+		return len(write.Value) > head.MaxSmallPredictionSize && len(write.Value) <= head.MaxPredictionSize && t.includesKey(write.Key) && t.View.HasCurrentFormat()
+	}
+	if !hasOtherHead && !slices.ContainsFunc(all.writes, isPredictedUpload) && (!a.partitions.Planner.ShouldSearchAhead(t.View, true) || len(selectAbsenceChecks(all.writes)) == 0 || !t.IsFromOwner) {
 		return nil
 	}
 	commit := &head.Request{Kind: head.KindCommit, Owner: a.owner, Timestamp: a.Settings.GetWallMicros(), MinTimestamp: a.minTimestamp.GetValue()}
 	for _, write := range all.writes {
-		if len(write.Value) > a.Settings.MaxInlineValueSize {
+		if len(write.Value) > a.Settings.MaxInlineValueSize && !isPredictedUpload(write) {
 			write.Value, write.IsExternal = "", true
 		}
 		if t.includesKey(write.Key) {
@@ -198,7 +201,7 @@ func (a *attempt) announceWrites(ctx context.Context, all items) error {
 	t.endedAt = time.Now()
 	delay := a.store.GetDelay(policy.PrewriteDuration)
 	if !hasOtherHead {
-		delay /= 2 // It only searches for its inserted keys.
+		delay /= 2 // It only uploads its values, and searches for its inserted keys.
 	}
 	delay = max(delay, a.call.queue.prewriteDuration)
 	if !a.partitions.Turns.AnnounceWrites(ctx, t.View, turn.Announcement{Commit: commit, Delay: delay}) {

@@ -18,6 +18,7 @@ func (t *Table) OrderRequests(now time.Time, view *delivery.View, requests []*de
 	}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
+	requests = t.removePostponedLocked(now, view, requests)
 	var commits, resolves, others []*delivery.Pending
 	var maxOtherTimestamp uint64
 	for _, p := range requests {

@@ -68,6 +68,16 @@ func (t *Table) NoticeRequest(p *delivery.Pending, view *delivery.View) {
 	if len(t.queues) == 0 || m != nil && m.commit != nil && !m.isCommitOver() {
 		return
 	}
+	if m == nil && t.shouldPostponeLocked(p) {
+		p.IsPostponed, p.HasWaitedForKeys = true, true
+		return
+	}
+	t.admitCommitLocked(p, view)
+}
+
+func (t *Table) admitCommitLocked(p *delivery.Pending, view *delivery.View) {
+	commit := p.Request
+	m := t.members[commit.Owner.ID]
 	if m == nil || background.IsClosed(m.arrived) {
 		if m = t.addMemberWithoutTurnLocked(commit, view); m == nil {
 			return
@@ -115,6 +125,7 @@ func (t *Table) addMemberWithoutTurnLocked(commit *head.Request, view *delivery.
 
 // setVersionsLocked predicts only a put or a deletion. The result of any other write depends on the version that it replaces.
 func (t *Table) setVersionsLocked(m *member, commit *head.Request) {
+	announced := m.versions
 	m.versions = map[string]Version{}
 	for index := range commit.Writes {
 		write := &commit.Writes[index]
@@ -125,6 +136,9 @@ func (t *Table) setVersionsLocked(m *member, commit *head.Request) {
 		if version.IsUnknown = write.IsExternal || write.Operation != head.OperationPut && write.Operation != head.OperationDelete; !version.IsUnknown {
 			value, _ := head.EvaluateWrite(write, head.AbsentValue, nil)
 			version.Value, version.Flags = value.Bytes, value.Flags
+		} else if known := announced[write.Key]; write.Operation == head.OperationPut && len(known.Value) > head.MaxSmallPredictionSize &&
+			head.DigestValue(known.Value, false) == head.DigestValue(write.Value, true) {
+			version = known // The Commit references the value that it has announced.
 		}
 		m.versions[write.Key] = version
 	}

@@ -1,6 +1,7 @@
 package head
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/nuvola-fleet/ledger/internal/format/tree"
@@ -22,6 +23,19 @@ func TestChainedReadNamesEveryPredictedField(t *testing.T) {
 		predicted := stored
 		if test.change(&predicted); NewChainedRead(&predicted, true).NamesVersion(&stored) != test.isAccepted {
 			t.Errorf("%s: expected isAccepted=%t", name, test.isAccepted)
+		}
+	}
+}
+
+func TestPredictedLargeValueNamesOnlyItsOwnReference(t *testing.T) {
+	value := strings.Repeat("x", MaxSmallPredictionSize+1)
+	read := NewChainedRead(&tree.Entry{Key: "key", Value: value}, true)
+	for _, storedValue := range []string{value, value + "y"} {
+		external := tree.Entry{Key: "key", Flags: tree.FlagExternal, Value: EncodeReference(Reference{Digest: DigestValue(storedValue, false)})}
+		for _, stored := range []tree.Entry{external, {Key: "key", Value: storedValue}} {
+			if isNamed := read.NamesVersion(&stored); isNamed != (storedValue == value) {
+				t.Errorf("size=%d flags=%d: isNamed=%t for a prediction of %d bytes", len(storedValue), stored.Flags, isNamed, len(value))
+			}
 		}
 	}
 }

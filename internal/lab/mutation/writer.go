@@ -16,6 +16,9 @@ var writerMutations = []Mutation{
 	{"release-trusts-body-that-is-read-back", writerMachine, "TestBodyThatIsReadBackConfirmsNothing", []Edit{
 		{writerMachine + "/put.go", `m.endBatch(result.IsAccepted)`, `m.endBatch(result.IsOwn)`},
 	}},
+	{"digest-omits-large-value", "internal/format/head", "TestPredictedLargeValueNamesOnlyItsOwnReference", []Edit{
+		{"internal/format/head/chained.go", `e.PutFixed(valueDigest[:])`, `_ = valueDigest`},
+	}},
 	{"idle-writer-drops-deferred-resolves", writerMachine, "TestDeferredResolveIsWrittenAfterMaxResolveDelay", []Edit{
 		{writerMachine + "/machine.go", `kind == waitForWork && len(m.deferred.requests) == 0`, `kind == waitForWork`},
 	}},

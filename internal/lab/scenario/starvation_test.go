@@ -3,6 +3,7 @@ package scenario_test
 import (
 	"context"
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"strings"
 	"sync"
@@ -56,10 +57,8 @@ func TestContendedClosuresCommitLargeValue(t *testing.T) {
 			}
 		}
 	}
-	bug := knownbug.ExpectFailure(t, "hot-record-collapses")
-	requireEqual(t, "refusedCount at 4,000 bytes", countRefusedCommits(t, rewriteValue(4000)), 0)
-	if refusedCount := countRefusedCommits(t, rewriteValue(5000)); refusedCount > 0 {
-		bug.Errorf("refusedCount=%d at 5,000 bytes, expected 0", refusedCount)
+	for _, size := range []int{4000, 5000, 64 << 10} {
+		requireEqual(t, fmt.Sprintf("refusedCount at %d bytes", size), countRefusedCommits(t, rewriteValue(size)), 0)
 	}
 }
 
@@ -75,11 +74,8 @@ func TestContendedClosuresCommitBesideAdds(t *testing.T) {
 			}
 		}
 	}
-	bug := knownbug.ExpectFailure(t, "hot-record-collapses")
 	requireEqual(t, "refusedCount beside adds to another key", countRefusedCommits(t, mixAdds("a/other")), 0)
-	if refusedCount := countRefusedCommits(t, mixAdds("a")); refusedCount > 0 {
-		bug.Errorf("refusedCount=%d beside adds to the same key, expected 0", refusedCount)
-	}
+	requireEqual(t, "refusedCount beside adds to the same key", countRefusedCommits(t, mixAdds("a")), 0)
 }
 
 // countRefusedReads reads keys in turn.
