@@ -10,6 +10,7 @@ import (
 	"runtime"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 
@@ -36,33 +37,40 @@ type BulkLoadOptions struct {
 	JobID string
 	// TemporaryDirectory needs room for all records and index entries, or for twice that above 1 GiB. The default is os.TempDir.
 	TemporaryDirectory string
+	// MaxDuplicateCount bounds BulkDuplicatesError.Duplicates. The default is 100.
+	MaxDuplicateCount int
 }
 
-// BulkLoad builds a new database from the records of any tables, in any order, without transactions and in
-// bounded memory. Call Table.StageRecord for each record, and then CreateDatabase. It is safe for concurrent use.
+// BulkLoad builds a new database from records, events and counters, in any order, without transactions and in bounded
+// memory. Call Table.StageRecord, Log.StageEvent or Counter.StageValue for each, and then CreateDatabase. It is safe for concurrent use.
 type BulkLoad struct {
 	options BulkLoadOptions
 	sorts   errgroup.Group
 	// failure ends with the first error, which every later call returns.
 	failure       context.Context
 	recordFailure context.CancelCauseFunc
+	eventCount    atomic.Uint64
 
 	mutex   sync.Mutex
 	catalog *catalog.Catalog
 	tables  map[*catalog.TableDeclaration]*catalog.BoundTable
-	// sorters has the content of each partition, by its start key: a group, a table outside groups or an index.
+	// sorters has the content of each partition, by its start key: a group, a collection outside groups or an index.
 	sorters map[string]*bulk.Sorter
 	run     []stagedRecord
 	runSize int
 }
 
 type stagedRecord struct {
-	table      *catalog.BoundTable
-	key, value string
+	// table is nil for an event or a counter. start is the key of its sorter.
+	table             *catalog.BoundTable
+	start, key, value string
 }
 
 // NewBulkLoad returns an empty load of tables. The caller must call Close.
 func NewBulkLoad(options BulkLoadOptions, tables ...Declaration) *BulkLoad {
+	if options.MaxDuplicateCount <= 0 {
+		options.MaxDuplicateCount = defaultMaxDuplicateCount
+	}
 	l := &BulkLoad{
 		options: options, catalog: &catalog.Catalog{Format: catalog.Format, Version: 1, Tables: map[string]*catalog.StoredTable{}},
 		tables: map[*catalog.TableDeclaration]*catalog.BoundTable{}, sorters: map[string]*bulk.Sorter{},
@@ -83,31 +91,23 @@ func NewBulkLoad(options BulkLoadOptions, tables ...Declaration) *BulkLoad {
 	return l
 }
 
-// StageRecord adds a record to load, with its entries in the declared indexes. It does not retain value.
-// An error fails the whole load. It may concern an earlier record, because index functions run in the background.
-func (t *Table[K, V]) StageRecord(load *BulkLoad, key K, value V) error {
-	write, err := t.listing.records.encodeWrite(head.OperationInsert, key, value)
-	if err == nil {
-		err = load.addRecord(t.declaration, write)
+// appendToRun requires l.mutex.
+func (l *BulkLoad) appendToRun(record stagedRecord) error {
+	if err := l.failure.Err(); err != nil {
+		return err
 	}
-	if err != nil {
-		load.recordFailure(err)
-	}
-	return context.Cause(load.failure)
-}
-
-func (l *BulkLoad) addRecord(d *catalog.TableDeclaration, write head.Write) error {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	table := l.tables[d]
-	if err := l.failure.Err(); err != nil || table == nil {
-		return cmp.Or(err, fmt.Errorf("%w: table %q was not passed to NewBulkLoad", ledger.ErrInvalidArgument, d.Name))
-	}
-	l.run = append(l.run, stagedRecord{table, write.Key, write.Value})
-	if l.runSize += (&tree.Entry{Key: write.Key, Value: write.Value}).GetSize(); l.runSize >= bulk.RunSize {
+	l.addSorter(record.start)
+	l.run = append(l.run, record)
+	if l.runSize += (&tree.Entry{Key: record.key, Value: record.value}).GetSize(); l.runSize >= bulk.RunSize {
 		l.startSort()
 	}
 	return nil
+}
+
+func (l *BulkLoad) addSorter(start string) {
+	if l.sorters[start] == nil {
+		l.sorters[start] = &bulk.Sorter{Directory: l.options.TemporaryDirectory}
+	}
 }
 
 func (l *BulkLoad) addTable(d *catalog.TableDeclaration) error {
@@ -121,12 +121,9 @@ func (l *BulkLoad) addTable(d *catalog.TableDeclaration) error {
 	if len(table.UnbuiltIndexes) > 0 {
 		return fmt.Errorf("%w: another declaration in the load lacks %v", ErrSchemaMismatch, table.UnbuiltIndexes[0].IndexDeclaration)
 	}
-	addSorter := func(start string) {
-		l.sorters[start] = cmp.Or(l.sorters[start], &bulk.Sorter{Directory: l.options.TemporaryDirectory})
-	}
-	addSorter(table.Prefix)
+	l.addSorter(table.Prefix)
 	for _, index := range table.ListIndexesAndAggregates() {
-		addSorter(index.Prefix)
+		l.addSorter(index.Prefix)
 	}
 	l.tables[d] = table
 	return nil
@@ -151,28 +148,10 @@ func sortRecords(records []stagedRecord, sorters map[string]*bulk.Sorter) error 
 		runs[start], size = append(runs[start], entry), size+entry.GetSize()
 	}
 	for position, staged := range records {
-		table, record := staged.table, tree.Entry{Key: staged.key, Value: staged.value}
-		entries, err := table.ComputeEntries(table.Indexes, record)
-		if err = cmp.Or(err, catalog.CheckEntrySizes(entries)); err != nil {
+		if staged.table == nil {
+			addEntry(staged.start, tree.Entry{Key: staged.key, Value: staged.value})
+		} else if err := visitRecordEntries(staged.table, tree.Entry{Key: staged.key, Value: staged.value}, addEntry); err != nil {
 			return err
-		}
-		subtotals := catalog.Subtotals{}
-		sections, err := catalog.ReplaceContributions(table.Aggregates, nil, record, catalog.SelectStripe(record.Key), subtotals)
-		if err != nil {
-			return err
-		}
-		encodedManifest := catalog.EncodeManifest(append(table.NewManifest(entries), sections...))
-		if valueSize := max(len(record.Value), len(encodedManifest)); valueSize > ledger.MaxValueSize {
-			return fmt.Errorf("%w: the value or the index values of record %v of table %q have %d bytes, the limit is %d",
-				ledger.ErrTooLarge, table.DescribeKey(record.Key), table.Name, valueSize, ledger.MaxValueSize)
-		}
-		// A record and its manifest are sorted as one entry, whose Timestamp is the size of the manifest.
-		addEntry(table.Prefix, tree.Entry{Key: record.Key, Value: encodedManifest + record.Value, Timestamp: uint64(len(encodedManifest))})
-		for _, entry := range entries {
-			addEntry(entry.Index.Prefix, tree.Entry{Key: entry.Key, Value: entry.GetStoredValue()})
-		}
-		for _, entry := range subtotals.ListEntries() {
-			addEntry(table.FindAggregate(entry.Key).Prefix, entry)
 		}
 		if size >= 4*bulk.RunSize || position == len(records)-1 {
 			for start, run := range runs {
@@ -186,8 +165,35 @@ func sortRecords(records []stagedRecord, sorters map[string]*bulk.Sorter) error 
 	return nil
 }
 
-// CreateDatabase stores the staged records as a database, which appears atomically. All have one timestamp, at which
-// the history starts. If two have the same key or unique value, it returns a *UniquenessError and writes nothing. It returns
+// visitRecordEntries passes record and its entries to addEntry, each with the start key of its partition.
+func visitRecordEntries(table *catalog.BoundTable, record tree.Entry, addEntry func(start string, entry tree.Entry)) error {
+	entries, err := table.ComputeEntries(table.Indexes, record)
+	if err = cmp.Or(err, catalog.CheckEntrySizes(entries)); err != nil {
+		return err
+	}
+	subtotals := catalog.Subtotals{}
+	sections, err := catalog.ReplaceContributions(table.Aggregates, nil, record, catalog.SelectStripe(record.Key), subtotals)
+	if err != nil {
+		return err
+	}
+	encodedManifest := catalog.EncodeManifest(append(table.NewManifest(entries), sections...))
+	if valueSize := max(len(record.Value), len(encodedManifest)); valueSize > ledger.MaxValueSize {
+		return fmt.Errorf("%w: the value or the index values of record %v of table %q have %d bytes, the limit is %d",
+			ledger.ErrTooLarge, table.DescribeKey(record.Key), table.Name, valueSize, ledger.MaxValueSize)
+	}
+	// A record and its manifest are sorted as one entry, whose Timestamp is the size of the manifest.
+	addEntry(table.Prefix, tree.Entry{Key: record.Key, Value: encodedManifest + record.Value, Timestamp: uint64(len(encodedManifest))})
+	for _, entry := range entries {
+		addEntry(entry.Index.Prefix, tree.Entry{Key: entry.Key, Value: entry.GetStoredValue()})
+	}
+	for _, entry := range subtotals.ListEntries() {
+		addEntry(table.FindAggregate(entry.Key).Prefix, entry)
+	}
+	return nil
+}
+
+// CreateDatabase stores the staged records as a database, which appears atomically. All but the events have one timestamp, at which
+// the history starts. If two have the same key or unique value, it returns a *BulkDuplicatesError and writes nothing. It returns
 // ledger.ErrKeyExists if store has another database. After any other error, or a crash, a call with the same job ID and records resumes.
 func (l *BulkLoad) CreateDatabase(ctx context.Context, store objectstore.Store, options ...ledger.Option) error {
 	l.mutex.Lock()
@@ -205,12 +211,12 @@ func (l *BulkLoad) CreateDatabase(ctx context.Context, store objectstore.Store, 
 	}
 	starts := slices.Sorted(maps.Keys(sorters))
 	return storeio.UseClient(ctx, store, options, func(client *storeio.Client) error {
-		digests := make([][]byte, len(starts))
+		digests, duplicates := make([][]byte, len(starts)), make([]duplicateCollector, len(starts))
 		err := background.RunParallel(ctx, len(starts), func(ctx context.Context, index int) (err error) {
-			digests[index], err = l.checkPartition(ctx, starts[index], sorters[starts[index]])
+			digests[index], err = l.checkPartition(ctx, starts[index], sorters[starts[index]], &duplicates[index])
 			return err
 		})
-		if err != nil {
+		if err = cmp.Or(err, joinDuplicates(duplicates, l.options.MaxDuplicateCount)); err != nil {
 			return err
 		}
 		digest := sha256.Sum256(slices.Concat(digests...))
@@ -228,38 +234,25 @@ func (l *BulkLoad) visitPartition(ctx context.Context, start string, sorter *bul
 			return catalog.SumSortedEntries(ctx, sorter, visit)
 		}
 	}
-	return sorter.VisitEntries(ctx, visit)
+	var numberer eventNumberer
+	return sorter.VisitEntries(ctx, func(entry tree.Entry) error { return visit(numberer.numberEvent(entry)) })
 }
 
-// checkPartition returns the digest of the entries of sorter, or a *UniquenessError if two have one key.
-func (l *BulkLoad) checkPartition(ctx context.Context, start string, sorter *bulk.Sorter) ([]byte, error) {
-	hash, previousKey := sha256.New(), ""
+// checkPartition returns the digest of the entries of sorter, and adds those with one key to duplicates.
+func (l *BulkLoad) checkPartition(ctx context.Context, start string, sorter *bulk.Sorter, duplicates *duplicateCollector) ([]byte, error) {
+	hash := sha256.New()
+	duplicates.load = l
 	var e codec.Encoder
 	err := l.visitPartition(ctx, start, sorter, func(entry tree.Entry) error {
-		if entry.Key == previousKey {
-			return l.newUniquenessError(entry)
-		}
-		previousKey, e.Bytes = entry.Key, e.Bytes[:0]
+		duplicates.addEntry(entry)
+		e.Bytes = e.Bytes[:0]
 		e.PutString(entry.Key)
 		e.PutString(entry.Value)
 		hash.Write(e.Bytes)
 		return nil
 	})
+	duplicates.addEntry(tree.Entry{})
 	return hash.Sum(nil), err
-}
-
-func (l *BulkLoad) newUniquenessError(duplicate tree.Entry) (err error) {
-	for _, table := range l.tables {
-		for _, index := range table.Indexes {
-			if index.GetAllKeys().ContainsKey(duplicate.Key) {
-				err = index.ParseEntry(duplicate).NewUniquenessError()
-			}
-		}
-		if table.HasRecordKey(duplicate.Key) {
-			err = &UniquenessError{Table: table.Name, Value: table.DescribeKey(duplicate.Key)}
-		}
-	}
-	return err
 }
 
 func (l *BulkLoad) writePartitions(ctx context.Context, target bulk.Load, transaction tree.TransactionID, starts []string, sorters map[string]*bulk.Sorter) error {
@@ -268,6 +261,10 @@ func (l *BulkLoad) writePartitions(ctx context.Context, target bulk.Load, transa
 		return background.RunParallel(ctx, len(starts), func(ctx context.Context, index int) error {
 			writers[index].SetHistoryBounds(head.HistoryFloors{head.NewLoadFloor(loadTime)}, loadTime)
 			return l.visitPartition(ctx, starts[index], sorters[starts[index]], func(entry tree.Entry) error {
+				if entry.Transaction != (tree.TransactionID{}) {
+					_, entry.Timestamp, _ = head.ParseAppendKey(entry.Key)
+					return writers[index].AddVersion(entry)
+				}
 				encodedManifest := entry.Value[:entry.Timestamp]
 				entry.Value, entry.Timestamp, entry.Transaction = entry.Value[entry.Timestamp:], loadTime, transaction
 				if err := writers[index].AddVersion(entry); err != nil || encodedManifest == "" {

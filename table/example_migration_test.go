@@ -3,6 +3,7 @@ package table_test
 import (
 	"context"
 	"fmt"
+	"time"
 
 	"github.com/nuvola-fleet/ledger"
 	"github.com/nuvola-fleet/ledger/objectstore/memstore"
@@ -13,12 +14,16 @@ import (
 func ExampleBulkLoad() {
 	ctx, store := context.Background(), memstore.NewStore()
 	plans := table.NewTable[string, string]("plans", table.InGroup(Orgs))
+	logins := table.NewLog[string, string]("logins", table.InGroup(Orgs))
+	seats := table.NewCounter[string]("seats", table.InGroup(Orgs))
 
 	load := table.NewBulkLoad(table.BulkLoadOptions{JobID: "migration-1"}, plans, Members)
 	defer load.Close()
 	for _, org := range []string{"initech", "acme", "globex"} {
 		checkError(plans.StageRecord(load, org, "gold"))
 		checkError(Members.StageRecord(load, MemberKey{org, "ada"}, Member{Email: "ada@" + org + ".test"}))
+		checkError(logins.StageEvent(load, org, time.Date(2019, 5, 1, 9, 0, 0, 0, time.UTC), "ada"))
+		checkError(seats.StageValue(load, org, 1))
 	}
 	checkError(load.CreateDatabase(ctx, store))
 

@@ -26,7 +26,7 @@ import (
 const maxLineSize = 8 << 20
 
 // ReadLines decodes each line of input that is not blank, and passes it to visit.
-// It accepts a byte order mark and lines that end with LF, CRLF or CR, and refuses unknown and repeated fields. The
+// It accepts compressed input, a byte order mark and lines that end with LF, CRLF or CR, and refuses unknown and repeated fields. The
 // error of a line, that of visit included, names the line.
 func ReadLines[Line any](input io.Reader, visit func(*Line) error) error {
 	return ReadLinesAfter(input, 0, visit)
@@ -34,6 +34,10 @@ func ReadLines[Line any](input io.Reader, visit func(*Line) error) error {
 
 // ReadLinesAfter is ReadLines that neither decodes nor visits the first skippedCount lines that are not blank.
 func ReadLinesAfter[Line any](input io.Reader, skippedCount int64, visit func(*Line) error) error {
+	input, err := Decompress(input)
+	if err != nil {
+		return err
+	}
 	scanner := bufio.NewScanner(transform.NewReader(input, unicode.BOMOverride(transform.Nop)))
 	scanner.Buffer(make([]byte, 64<<10), maxLineSize)
 	scanner.Split(cutLine)

@@ -110,6 +110,8 @@ func TestRepetitionKeepsDeletionOfKeyThatWasAbsentAtItsStart(t *testing.T) {
 		d.failAtLastBatch(operation)
 		d.commitWrites(laterWrites["update"])
 		d.commitWrites(laterWrites["delete"])
+		d.insertMembers("initech", 300)
+		time.Sleep(time.Minute) // After a flush, a read finds no version of the key.
 		d.requireError(operation(d.db, nil), table.ErrParentChanged)
 		d.cancelStalledJob(0)
 		d.requireError(getError(members.LoadRecord(d.t.Context(), d.db, lastProfileKey)), ledger.ErrNotFound)

@@ -12,6 +12,7 @@ import (
 	"strings"
 
 	"github.com/nuvola-fleet/ledger"
+	"github.com/nuvola-fleet/ledger/internal/base/jsonl"
 	"github.com/nuvola-fleet/ledger/internal/catalog"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
 	"github.com/nuvola-fleet/ledger/internal/format/tree"
@@ -48,7 +49,9 @@ func ImportParent(ctx context.Context, r *recordremoval.RecordRange, input io.Re
 	}
 	digest, size := sha256.New(), int64(0)
 	file, err := transfer.WriteTemporaryFile(func(file io.Writer) (err error) {
-		size, err = io.Copy(io.MultiWriter(file, digest), input)
+		if input, err = jsonl.Decompress(input); err == nil {
+			size, err = io.Copy(io.MultiWriter(file, digest), input)
+		}
 		return err
 	})
 	if err != nil {
