@@ -1,6 +1,6 @@
 # Concurrent snapshots time out
 
-**Status.** Fixed, except for many instances whose passes over the heads take seconds, or whose clocks are far apart.
+**Status.** Fixed, except for many instances whose passes over the heads take different numbers of seconds, or whose clocks are far apart.
 
 **Found by** an independent model-run test of reads, on real processes.
 
@@ -45,7 +45,7 @@ has no owner. Each participant performs every step, including the passes over it
 - The first timestamp of a shared round is final. A participant that has found a later commit ends the round, and tries the next.
 - With pending attempts or after a loss, a reader proposes a timestamp about 1 s ahead, which keeps the round open for the others. A reader of its own round
   waits before it selects, but a participant would lose the round during that wait.
-- A faster participant can end every round too early. After six losses, or if four more passes would end over 15 s after the start of the call, a reader uses its own rounds.
+- A faster participant can end every round too early. After six losses a reader uses its own rounds.
 - A participant that fails does not end the round. It gives it a timestamp, and the next higher ceiling ends it.
 
 | Loops of `OpenSnapshot` beside writers, one run each | Median and slowest snapshot | Slowest commit |
@@ -58,12 +58,26 @@ has no owner. Each participant performs every step, including the passes over it
 Those ran in virtual time at 50 ms per request, and no call failed. The reproduction with 60 processes had no failure in 2,061 snapshots.
 30 reader processes checked 3,427 snapshots of a counter that three writers passed among partitions, of which none, one or all ran the previous release. None was wrong.
 
-**Cost.** A reader whose pass takes 1.5 s, beside faster ones that never stop, took 17.5 s instead of 8.5 s. Ten such readers beside 190 took up to 24 s.
+## Groups of slow readers
+
+With one shared round, a reader whose pass takes 1.5 s took 17.5 s instead of 8.5 s beside faster ones, and [missed short deadlines](bug-shared-rounds-ignore-deadline.md).
+Slower readers used their own rounds, and most of 300 instances with a pass of 3 s failed.
+
+A reader whose pass takes 500 ms or more now names its round by a wall time at which it will have fenced its heads, and does not end it earlier. That time is twice its pass ahead, rounded up to a
+multiple of a power of two above the pass. Version 0.4 takes such a round for another reader's own. The wait adds up to two passes to a call beside writers.
+
+| Rule, in virtual time | Failed of 300 calls with passes of 3 s | Failed of 600 calls with passes of 0.5 to 3.5 s, three runs |
+| --- | --- | --- |
+| Own rounds | Most | 79, 66, 48 |
+| Groups of 500 ms, and the first participant ends the round | 298: the winner of the race for a fence finishes 3 s before the others | 163 (one run) |
+| Groups of 500 ms, with the wait | 0 | 208, 225, 144 |
+| Groups of 2 s | 0 | 119, 156, 162 |
+| Groups of 4 s | 0 | 36, 43, 33. Rejected, because a pass of 500 ms would wait 4 s |
+| **Groups that grow with the pass** | 0 | 56, 108, 26 |
 
 ## What remains
 
-Readers that use their own rounds still compete. Of 300 instances whose pass takes 3 s, most fail. Giving them more attempts at a shared round
-would make a single slow reader time out beside fast ones. The oracle would have to store how long the participants need.
+Readers of different speeds have different groups, and each group raises its own fence in each head. In the last column above, they race for those PUTs with GETs that take seconds.
 
 A reader whose clock is far from the others' ends a shared round at once. With uncorrected offsets of up to an hour, 12 instances had 15 timeouts in 3,296 calls, against 27 in 2,895 before.
 
@@ -71,5 +85,5 @@ A reader whose clock is far from the others' ends a shared round at once. With u
 
 `TestConcurrentSnapshotsOfFewInstancesSucceed` had 402 failures in 1,500 calls without batches. `TestBatchReturnsCeilingAfterEachEdit` and
 `TestCancelledCallerFailsNoOtherEdit` test the queue. `TestConcurrentSnapshotsOfManyInstancesSucceed` fails without shared rounds. Mutations cover
-`TestTimestampOfSharedRoundIsFinal`, `TestLateParticipantDoesNotUseNextSharedRound` and `TestFrequentSnapshotsStarveNoSlowReader`.
-`TestConcurrentSnapshotsOfManySlowInstancesSucceed` is expected to fail.
+`TestTimestampOfSharedRoundIsFinal`, `TestLateParticipantDoesNotUseNextSharedRound` and `TestSharedRoundsLeaveTimeBeforeDeadline`.
+`TestConcurrentSnapshotsOfManySlowInstancesSucceed` fails without groups. `TestRepeatedSnapshotsOfInstancesWithDifferentSpeedsSucceed` is expected to fail.

@@ -1,6 +1,6 @@
 # A read of hundreds of busy partitions times out
 
-**Open.** A model-run review found this remainder of [the wide cut search](bug-wide-cut-search.md).
+**Fixed, except with credentials that cannot write.** A model-run review found this remainder of [the wide cut search](bug-wide-cut-search.md).
 
 **How it shows.** 20 writers commit continuously, each to two random partitions of 800, on a store with random latencies. A `GetRange` over all of them got `ErrRetryable` after 30 s in three of three runs.
 The reader and the writers shared three cores of a busy machine. Over 400 partitions it took 6 s, and over 200 it took 4 s.
@@ -16,4 +16,7 @@ of CPU time. Without that limit the run had not ended after 44 s. So the count o
 Dropping a candidate cannot cause a wrong answer. But a candidate needs a later sample of every head, and each sample adds two candidates. Under that limit most are dropped before
 the next round can confirm them, and I could not show that a read always keeps one. A limit that retains candidates of every age was not tried, and nothing ran in real time.
 
-**Test.** `TestCutExaminesNoSampleOfAnotherHead` is an expected failure. It shows only the largest cause, because the timeout itself depends on the machine's speed.
+**Fix.** Above 384 heads, a read transaction whose second pass fails searches for no cut. It runs again at a snapshot of the present, as a wide listing does. That snapshot stands for an instant only in the keys
+for which it was opened, so a run that reads other keys is repeated with those too. In virtual time, 800 partitions and 20 writers took 0.9 s of real time instead of 29.6 s. It costs up to three PUTs per partition.
+
+**Tests.** `TestReadOfHundredsOfBusyPartitionsSeesOneStateAtSnapshot`. An instance whose PUTs are rejected still searches, and `TestCutExaminesNoSampleOfAnotherHead` is an expected failure. It shows only the largest cause, because the timeout itself depends on the machine's speed.

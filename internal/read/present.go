@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"math/bits"
 	"slices"
 	"strings"
 	"sync"
@@ -26,11 +27,9 @@ const (
 	roundLifetimeFactor = 8
 	maxOracleRoundCount = 6
 
-	// A faster reader can end a shared round too early. A call therefore tries at most maxSharedRoundCount of them before its own rounds,
-	// and only while sharedRoundPassCount more passes over its heads would end within sharedRoundTimeout of its start.
-	maxSharedRoundCount  = 6
-	sharedRoundPassCount = 4
-	sharedRoundTimeout   = 15 * time.Second
+	// A round ends soon after its first participant has fenced its heads. The readers whose pass takes at least
+	// minSlowPassDuration therefore share one only with those that expect to finish at the same time.
+	minSlowPassDuration = 500 * time.Millisecond
 )
 
 // SelectPresent returns a timestamp of at least minTimestamp that stands for one instant during the call, at any clock offset. Each
@@ -52,11 +51,12 @@ func (r Reader) SelectPresent(ctx context.Context, keys keyrange.Set, minTimesta
 	}
 	for roundIndex, ownRoundCount := 0, 0; ownRoundCount < maxOracleRoundCount; roundIndex++ {
 		options := roundOptions{lifetime: lifetime << ownRoundCount, isRetry: roundIndex > 0}
-		options.isShared = roundIndex < maxSharedRoundCount && time.Since(startedAt)+sharedRoundPassCount*passDuration < sharedRoundTimeout
-		if !options.isShared {
+		if options.isShared = roundIndex < r.Partitions.Oracle.MaxSharedRoundCount; !options.isShared {
 			ownRoundCount++
+		} else if passDuration >= minSlowPassDuration {
+			options.group, options.groupEnd = r.selectRoundGroup(passDuration)
 		}
-		selected, err := r.runOracleRound(ctx, keys, timestamp, options)
+		selected, err := r.runOracleRound(ctx, keys, timestamp, options, &passDuration)
 		if err == nil {
 			r.Partitions.RecordReachedTimestamp(selected)
 			return selected, r.Partitions.VisitCachedHeads(ctx, keys, func(ctx context.Context, view *partition.View, part keyrange.Set) (*partition.View, error) {
@@ -96,15 +96,29 @@ func (r Reader) confirmLastCommit(ctx context.Context, keys keyrange.Set, first 
 type roundOptions struct {
 	lifetime          time.Duration
 	isShared, isRetry bool
+	// group names a shared round. Its participants have until groupEnd to fence their heads. Both are zero for fast readers.
+	group    uint64
+	groupEnd time.Time
 }
 
-// runOracleRound is the reader's part in the protocol of package oracle.
-func (r Reader) runOracleRound(ctx context.Context, keys keyrange.Set, minTimestamp uint64, options roundOptions) (timestamp uint64, err error) {
-	openRound := r.Partitions.Oracle.BeginRound
+// selectRoundGroup returns a wall time by which the reader will have fenced its heads, which takes a GET and a PUT
+// of each. It is a multiple of a power of two above passDuration, so that readers with similar passes agree on it.
+func (r Reader) selectRoundGroup(passDuration time.Duration) (group uint64, end time.Time) {
+	wallTime, passTime := r.Settings.GetWallMicros(), uint64(passDuration.Microseconds())
+	interval := uint64(1) << bits.Len64(passTime)
+	group = ((wallTime+2*passTime)/interval + 1) * interval
+	return group, time.Now().Add(time.Duration(group-wallTime) * time.Microsecond)
+}
+
+// runOracleRound is the reader's part in the protocol of package oracle. It raises passDuration to half of the time that the fences take.
+func (r Reader) runOracleRound(ctx context.Context, keys keyrange.Set, minTimestamp uint64, options roundOptions, passDuration *time.Duration) (timestamp uint64, err error) {
+	var round oracle.Round
+	startedAt, startTimestamp := time.Now(), max(minTimestamp, r.Settings.GetWallMicros())
 	if options.isShared {
-		openRound = r.Partitions.Oracle.JoinRound
+		round, err = r.Partitions.Oracle.JoinRound(ctx, options.group, startTimestamp, options.lifetime)
+	} else {
+		round, err = r.Partitions.Oracle.BeginRound(ctx, startTimestamp, options.lifetime)
 	}
-	round, err := openRound(ctx, max(minTimestamp, r.Settings.GetWallMicros()), options.lifetime)
 	if err != nil {
 		r.abandonOracleRound(round)
 		return 0, err
@@ -113,9 +127,12 @@ func (r Reader) runOracleRound(ctx context.Context, keys keyrange.Set, minTimest
 	if err == nil {
 		err = r.reloadPending(ctx, fenced)
 	}
+	if *passDuration = max(*passDuration, time.Since(startedAt)/2); err == nil && options.group != 0 {
+		err = background.SleepFor(ctx, time.Until(options.groupEnd))
+	}
 	var proposed uint64
 	switch minTimestamp = max(minTimestamp, fenced.last.GetValue()); {
-	case options.isShared && (options.isRetry || len(fenced.pending) > 0):
+	case options.isShared && (options.isRetry || options.group != 0 || len(fenced.pending) > 0):
 		proposed = r.getSharedRoundEnd()
 	case len(fenced.pending) > 0:
 		lead := min(uint64(r.Store.GetDelay(policy.RecentCommitAge).Microseconds()), partition.MaxClockLead/2)

@@ -53,6 +53,8 @@ type Session struct {
 	// includesRecords means that the session returns idempotency records.
 	includesRecords bool
 	snapshot        *Snapshot
+	// present is set if snapshot stands for the current state.
+	present *presentKeys
 	// minTimestamp is Options.MinTimestamp.
 	minTimestamp uint64
 	// cut, if set, is the instant whose state the session tries to read.
@@ -101,8 +103,8 @@ func (r Reader) NewSession(freshness partition.Freshness, own tree.TransactionID
 	return &Session{reader: r, freshness: freshness, own: own}
 }
 
-// IsSnapshot reports whether the session reads at a timestamp.
-func (s *Session) IsSnapshot() bool { return s.snapshot != nil }
+// IsSnapshot reports whether the application has chosen a timestamp for the session.
+func (s *Session) IsSnapshot() bool { return s.snapshot != nil && s.present == nil }
 
 // IsUnused reports whether the session has read nothing.
 func (s *Session) IsUnused() bool { return len(s.pins) == 0 }
@@ -115,7 +117,7 @@ func (s *Session) GetFailure() error {
 }
 
 func (s *Session) recordFailure(err error) error {
-	if s.snapshot == nil && errors.Is(err, ErrVersionErased) {
+	if !s.IsSnapshot() && (errors.Is(err, ErrVersionErased) || s.present != nil && errors.Is(err, errBelowFloor)) {
 		err = ErrErasedDuringRead
 	}
 	s.mutex.Lock()
@@ -164,6 +166,9 @@ func (s *Session) getPin(ctx context.Context, extent head.Extent) (*pin, error) 
 		if p, err = s.loadSharedPin(ctx, extent, freshness); err != nil {
 			return nil, err
 		}
+	}
+	if s.present != nil {
+		s.checkPresentKeys(extent.Keys.IntersectRange(p.view.Keys))
 	}
 	if _, violated := p.view.FindViolatedFence(s.Fences); violated {
 		return nil, failure.ErrFenced

@@ -71,7 +71,8 @@ func (r Reader) RunTransaction(ctx context.Context, options Options, run func(*S
 		return runErr
 	}
 	var search *cutSearch
-	if slices.ContainsFunc(first.pins, (*pin).hasObservedRead) {
+	isWide := len(first.pinIndex) > maxCutHeadCount
+	if !isWide && slices.ContainsFunc(first.pins, (*pin).hasObservedRead) {
 		search = r.newCutSearch(ctx, first, options) // The second pass replaces the status objects in the cache.
 	}
 	if search == nil || !slices.ContainsFunc(first.pins, (*pin).isBusy) {
@@ -79,7 +80,12 @@ func (r Reader) RunTransaction(ctx context.Context, options Options, run func(*S
 			return cmp.Or(err, runErr)
 		}
 	}
-	if r.Telemetry.CountEvent(telemetry.RetrySecondPass); search == nil {
+	if r.Telemetry.CountEvent(telemetry.RetrySecondPass); isWide {
+		if hasRun, err := r.runAtPresent(ctx, first, options, run); hasRun {
+			return err
+		}
+	}
+	if search == nil {
 		search = r.newCutSearch(ctx, first, options)
 	}
 	search.addCachedHeads(ctx, first)

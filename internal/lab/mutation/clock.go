@@ -89,8 +89,8 @@ var clockMutations = []Mutation{
 	{"shared-round-is-found-at-any-version", "internal/partition/oracle", "TestLateParticipantDoesNotUseNextSharedRound", []Edit{
 		{"internal/partition/oracle/oracle.go", `round.Version == 0 ||`, `true ||`},
 	}},
-	{"slow-reader-never-begins-own-round", scenarios, "TestFrequentSnapshotsStarveNoSlowReader", []Edit{
-		{"internal/read/present.go", `if !options.isShared {`, `if options.isShared = true; false {`},
+	{"slow-reader-shares-round-of-fast-readers", scenarios, "TestSharedRoundsLeaveTimeBeforeDeadline", []Edit{
+		{"internal/read/present.go", `JoinRound(ctx, options.group,`, `JoinRound(ctx, 0,`},
 	}},
 	{"abandoned-shared-round-stays-open", scenarios, "TestTimedOutSnapshotIsRetryableAndLeavesNoRound", []Edit{
 		{"internal/read/present.go", `_, _ = r.Partitions.Oracle.ProposeTimestamp(ctx, round, 0, r.getSharedRoundEnd())`, ``},

@@ -9,6 +9,9 @@ const (
 
 // readMutations break the strict serializability of reads, and the order of appends for their consumers.
 var readMutations = []Mutation{
+	{"wide-read-accepts-keys-outside-its-snapshot", scenarios, "TestReadOfHundredsOfBusyPartitionsSeesOneStateAtSnapshot", []Edit{
+		{"internal/read/wide.go", `len(s.present.missing) == 0 {`, `true {`},
+	}},
 	{"cursor-includes-unseen-range-deletion", scenarios, "TestCursorExcludesLaterRangeDeletionBelowItsTimestamp", []Edit{
 		{"internal/read/listing.go", `visit(deletion.Transaction, deletion.Timestamp)`, ``},
 	}},

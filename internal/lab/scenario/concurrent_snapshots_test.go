@@ -79,20 +79,31 @@ func TestConcurrentSnapshotsOfManyInstancesSucceed(t *testing.T) {
 	})
 }
 
-// A pass over the heads takes too long for an attempt at a shared round.
-func TestConcurrentSnapshotsOfManySlowInstancesSucceed(t *testing.T) {
+// The passes over the heads take between 0.5 and 3.5 s, so the readers finish them at different times.
+func TestRepeatedSnapshotsOfInstancesWithDifferentSpeedsSucceed(t *testing.T) {
 	runScenario(t, threePartitions, func(c *cluster) {
-		bug := knownbug.ExpectFailure(c.t, "concurrent-snapshots-time-out")
-		readers := c.openInstances(300, withCombining)
-		for _, reader := range readers {
-			reader.DelayReplies(c.matchHead(scenario.MethodGet, "c"), 3*time.Second)
+		readers := c.openInstances(200, withCombining)
+		for index, reader := range readers {
+			reader.DelayReplies(c.matchHead(scenario.MethodGet, "c"), 500*time.Millisecond+time.Duration(index)*15*time.Millisecond)
 		}
-		errs := c.runSnapshotLoopsOf(readers, 1, 1)
+		bug, errs := knownbug.ExpectFailure(c.t, "concurrent-snapshots-time-out"), c.runSnapshotLoopsOf(readers, 1, 3)
 		for _, err := range errs {
 			requireEqual(c.t, "isRetryable", errors.Is(err, ledger.ErrRetryable), true)
 		}
 		if len(errs) > 0 {
 			bug.Errorf("%d calls failed, the first with: %v", len(errs), errs[0])
+		}
+	})
+}
+
+func TestConcurrentSnapshotsOfManySlowInstancesSucceed(t *testing.T) {
+	runScenario(t, threePartitions, func(c *cluster) {
+		readers := c.openInstances(300, withCombining)
+		for _, reader := range readers {
+			reader.DelayReplies(c.matchHead(scenario.MethodGet, "c"), 3*time.Second)
+		}
+		if errs := c.runSnapshotLoopsOf(readers, 1, 1); len(errs) > 0 {
+			c.t.Errorf("%d calls failed, the first with: %v", len(errs), errs[0])
 		}
 	})
 }
@@ -137,7 +148,6 @@ func TestFrequentSnapshotsStarveNoSlowReader(t *testing.T) {
 
 // The timeout suffices for an own round, but not for lost shared rounds before it.
 func TestSharedRoundsLeaveTimeBeforeDeadline(t *testing.T) {
-	bug := knownbug.ExpectFailure(t, "shared-rounds-ignore-deadline")
 	runScenario(t, threePartitions, func(c *cluster) {
 		slow := c.openInstance(withCombining)
 		slow.DelayReplies(c.matchHead(scenario.MethodGet, "c"), 1500*time.Millisecond)
@@ -147,9 +157,7 @@ func TestSharedRoundsLeaveTimeBeforeDeadline(t *testing.T) {
 			time.Sleep(5 * time.Second)
 			ctx, cancel := context.WithTimeout(c.t.Context(), 12*time.Second)
 			defer cancel()
-			if _, err := slow.OpenSnapshot(ctx); errors.Is(err, context.DeadlineExceeded) {
-				bug.Errorf("OpenSnapshot of the slow reader: %v", err)
-			} else if err != nil {
+			if _, err := slow.OpenSnapshot(ctx); err != nil {
 				c.t.Errorf("OpenSnapshot of the slow reader: %v", err)
 			}
 		})
@@ -161,15 +169,15 @@ func TestSharedRoundsLeaveTimeBeforeDeadline(t *testing.T) {
 func TestTimedOutSnapshotIsRetryableAndLeavesNoRound(t *testing.T) {
 	for role, isWaiter := range map[string]bool{"leader": false, "waiter": true} {
 		const timeout = 8 * time.Second
-		for kind, firstPassDelay := range map[string]time.Duration{"own round": 4 * time.Second, "shared round": 0} {
+		for kind, maxSharedRoundCount := range map[string]int{"own round": 0, "shared round": 1} {
 			t.Run(role+"/"+kind, func(t *testing.T) {
 				runScenario(t, threePartitions, func(c *cluster) {
 					reader := c.openSlowReader()
+					reader.getResolver().Partitions.Oracle.MaxSharedRoundCount = maxSharedRoundCount
 					// A commit during the first advance of the clocks makes the call need a round.
 					c.operator.commitValues("c=1")
 					advance := reader.SuspendRequests(c.matchHead(scenario.MethodPut, "b"))
 					put := reader.SuspendReplies(scenario.MatchAfter(matchOraclePut, matchOracle))
-					time.AfterFunc(firstPassDelay, reader.SuspendRequests(c.matchHead(scenario.MethodGet, "c")).ReleaseRequests)
 					var callers sync.WaitGroup
 					if isWaiter {
 						reader.startOracleBatch(&callers, timeout*2/3)

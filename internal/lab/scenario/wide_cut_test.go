@@ -1,9 +1,15 @@
 package scenario_test
 
 import (
+	"context"
+	"errors"
 	"runtime"
+	"strconv"
+	"strings"
+	"sync"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/nuvola-fleet/ledger"
 )
@@ -33,5 +39,59 @@ func TestSearchForWideCutDoesNotCheckAllHeadsForEachCandidate(t *testing.T) {
 		if changed > maxFactor*unchanged {
 			t.Errorf("two changes multiply the allocated bytes by %d, expected at most %d", changed/unchanged, maxFactor)
 		}
+	})
+}
+
+// Each commit moves 1 between two partitions, so the sum of all values never changes. The closure's second run reads a further key.
+func TestReadOfHundredsOfBusyPartitionsSeesOneStateAtSnapshot(t *testing.T) {
+	const partitionCount, writerCount = 500, 20
+	synctest.Test(t, func(t *testing.T) {
+		c := newLoadedCluster(t, partitionCount)
+		runCount, reader := 0, c.openInstance()
+		sumValues := func() (sum int) {
+			requireNoError(t, reader.RunReadTransaction(t.Context(), func(tx *ledger.ReadTx) error {
+				entries, err := tx.GetRange(ledger.Query{End: formatOrgKey(partitionCount - 1)})
+				if runCount++; runCount != 2 {
+					last, lastErr := tx.GetEntry(formatOrgKey(partitionCount-1) + "/balance")
+					if errors.Is(lastErr, ledger.ErrNotFound) {
+						lastErr = nil
+					}
+					entries, err = append(entries, last), errors.Join(err, lastErr)
+				}
+				sum = 0
+				for _, entry := range entries {
+					if strings.HasSuffix(entry.Key, "/balance") {
+						value, _ := strconv.Atoi(string(entry.Value)) // An absent one counts as 0.
+						sum += value
+					}
+				}
+				return err
+			}))
+			return sum
+		}
+		sumValues()
+		running, stopWriters := context.WithCancel(t.Context())
+		var writers sync.WaitGroup
+		defer writers.Wait()
+		defer stopWriters()
+		for writerIndex, writer := range c.openInstances(writerCount) {
+			writers.Go(func() {
+				for index := writerIndex; running.Err() == nil; index += 7 * writerCount {
+					writer.commitTransaction(func(tx *ledger.Tx) error {
+						tx.AddValue(formatOrgKey(index%(partitionCount-1))+"/balance", 1)
+						if writerIndex == 0 {
+							tx.AddValue(formatOrgKey(partitionCount-1)+"/balance", -1)
+						} else {
+							tx.AddValue(formatOrgKey((index+211)%(partitionCount-1))+"/balance", -1)
+						}
+						return nil
+					})
+				}
+			})
+		}
+		time.Sleep(time.Second)
+		requireEqual(t, "sum", sumValues(), 0)
+		requireEqual(t, "runCount", runCount, 4)
+		requireEqual(t, "barrierReadCount", reader.getCounter("retries:snapshot"), 0)
 	})
 }

@@ -12,7 +12,7 @@
 // above it flips after the instant. Clocks only decide how far the ceiling rises, and when a round is abandoned.
 //
 // That needs only a round that is still open after the snapshot has fenced its heads, whoever has begun it. Snapshots of all instances
-// therefore use one shared round. Each performs every step, and sends no PUT for a step that another has stored.
+// therefore use shared rounds. Each performs every step, and sends no PUT for a step that another has stored.
 package oracle
 
 import (
@@ -30,6 +30,9 @@ var ErrRoundLost = errors.New("the round of the timestamp oracle has expired")
 
 // Oracle is one instance's access to the timestamp oracle. It is safe for concurrent use.
 type Oracle struct {
+	// MaxSharedRoundCount is how many shared rounds a snapshot tries before its own. Only tests change it.
+	MaxSharedRoundCount int
+
 	object storeio.ListObject[state]
 	// observedVersion is the highest fence of any head that the instance has decoded.
 	observedVersion atomicmax.Uint64
@@ -49,11 +52,11 @@ type Round struct {
 	expiry uint64
 }
 
-// sharedRoundID is the id of every shared round. At most one is open.
-const sharedRoundID = 0
+// ownRoundFlag is in the id of each round of BeginRound. That of a shared round is its group.
+const ownRoundFlag = 1 << 63
 
 // IsShared reports whether r is a result of JoinRound.
-func (r Round) IsShared() bool { return r.id == sharedRoundID }
+func (r Round) IsShared() bool { return r.id&ownRoundFlag == 0 }
 
 type state struct {
 	Bounds
@@ -80,7 +83,7 @@ func (s *state) raiseCeiling(ceiling uint64) {
 
 // NewOracle returns the Oracle of the database that has names.
 func NewOracle(client *storeio.Client, names storeio.Names) *Oracle {
-	return &Oracle{object: newStateObject(client, names), roundEdits: editQueue{leaderLock: make(chan struct{}, 1)}}
+	return &Oracle{MaxSharedRoundCount: 6, object: newStateObject(client, names), roundEdits: editQueue{leaderLock: make(chan struct{}, 1)}}
 }
 
 // ObserveVersion records the GetOracleVersion of a head.
@@ -139,12 +142,12 @@ const MinWidth = 500
 // expires once the ceiling is lifetime above both its current value and timestamp.
 // After an error the round may be stored, and the result is valid for EndRound.
 func (o *Oracle) BeginRound(ctx context.Context, timestamp uint64, lifetime time.Duration) (Round, error) {
-	return o.openRound(ctx, max(o.object.Client.Settings.GetRandom(), sharedRoundID+1), timestamp, lifetime)
+	return o.openRound(ctx, o.object.Client.Settings.GetRandom()|ownRoundFlag, timestamp, lifetime)
 }
 
-// JoinRound is BeginRound that returns the shared round, and begins it unless it is open. Any participant may end it.
-func (o *Oracle) JoinRound(ctx context.Context, timestamp uint64, lifetime time.Duration) (Round, error) {
-	return o.openRound(ctx, sharedRoundID, timestamp, lifetime)
+// JoinRound is BeginRound that returns the shared round of group, and begins it unless it is open. Any participant may end it.
+func (o *Oracle) JoinRound(ctx context.Context, group, timestamp uint64, lifetime time.Duration) (Round, error) {
+	return o.openRound(ctx, group&^ownRoundFlag, timestamp, lifetime)
 }
 
 func (o *Oracle) openRound(ctx context.Context, id, timestamp uint64, lifetime time.Duration) (Round, error) {

@@ -10,7 +10,7 @@ import (
 
 func joinRound(t *testing.T, o *Oracle) Round {
 	t.Helper()
-	round, err := o.JoinRound(t.Context(), 0, time.Hour)
+	round, err := o.JoinRound(t.Context(), 0, 0, time.Hour)
 	if err != nil {
 		t.Fatal(err)
 	}
