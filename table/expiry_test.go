@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/nuvola-fleet/ledger"
+	"github.com/nuvola-fleet/ledger/admin"
 	"github.com/nuvola-fleet/ledger/ledgertest"
 	"github.com/nuvola-fleet/ledger/table"
 )
@@ -98,6 +99,27 @@ func TestRestoreBringsBackRecordWhoseTimeWasShortened(t *testing.T) {
 		}
 		if time.Sleep(time.Hour); hasToken(t, db, 0) {
 			t.Error("the restored token has not expired")
+		}
+	})
+}
+
+// The restore pauses after its start, while the record that it is going to replace becomes due.
+func TestExpiryDoesNotStopRestore(t *testing.T) {
+	runWithStoreTime(t, 2, func(t *testing.T, d deployment) {
+		db, hasPaused := d.openDatabase(), false
+		requireSuccess(t, table.DeclareExpiry(db, tokensByExpiry))
+		before := putToken(t, db, 0, time.Now().Add(time.Hour))
+		putToken(t, db, 0, time.Now().Add(20*time.Second))
+		putToken(t, db, 1, time.Now().Add(20*time.Second))
+		restorer := d.openDatabase(withBeforeFlip(func() {
+			if _, err := admin.GetJob(t.Context(), db, "restore"); err == nil && !hasPaused {
+				hasPaused = true
+				time.Sleep(time.Minute)
+			}
+		}))
+		requireResult(Orgs.RestoreParent(t.Context(), restorer, getOrg(0), before.Timestamp, table.RestoreOptions{JobID: "restore"}))(t)
+		if !hasPaused || !hasToken(t, db, 0) || hasToken(t, db, 1) {
+			t.Errorf("hasPaused=%t tokens=%t %t, expected only the restored token", hasPaused, hasToken(t, db, 0), hasToken(t, db, 1))
 		}
 	})
 }

@@ -59,6 +59,9 @@ func NewLeaseTable[K any](name string, options ...Option) *LeaseTable[K] {
 	return &LeaseTable[K]{NewTable[leaseKey[K], leaseRecord](name, options...)}
 }
 
+// GetName returns the name of the table, as RestoreOptions.Exclude takes it.
+func (l *LeaseTable[K]) GetName() string { return l.records.GetName() }
+
 // leaseState is a stored lease. Its Token is 0 if the key has none.
 type leaseState[K any] struct {
 	Lease[K]

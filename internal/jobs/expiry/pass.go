@@ -19,14 +19,25 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
 	"github.com/nuvola-fleet/ledger/internal/format/tree"
 	"github.com/nuvola-fleet/ledger/internal/indexing"
+	"github.com/nuvola-fleet/ledger/internal/jobs"
 	"github.com/nuvola-fleet/ledger/internal/jobs/recordbatch"
 	"github.com/nuvola-fleet/ledger/internal/read"
 )
 
-var timeCodec = catalog.MustNewKeyCodec[time.Time]("expiry")
+var (
+	timeCodec = catalog.MustNewKeyCodec[time.Time]("expiry")
+	// minDueValue is above the zero time and that of a zero Unix timestamp, which never expire.
+	minDueValue = timeCodec.EncodeKey(time.Unix(0, 1))
+)
 
-// skipDuration is how long the passes of an instance leave out a record that they could not delete.
-const skipDuration = time.Minute
+const (
+	// skipDuration is how long the passes of an instance leave out a record that they could not delete.
+	skipDuration = time.Minute
+	// maxJobDelay is how long an import or restore postpones the expiry of its keys. It may have been abandoned.
+	maxJobDelay = time.Hour
+	// maxPostponedCount bounds the additional entries that a round lists after one with postponed records.
+	maxPostponedCount = 8192
+)
 
 // sweeper runs the passes of one index. It is not safe for concurrent use.
 type sweeper struct {
@@ -72,24 +83,40 @@ func (s *sweeper) runPass(ctx context.Context, mayContinue func() bool) error {
 	if s.skipErr = nil; s.skippedKeys == nil || time.Since(s.skipsClearedAt) > skipDuration {
 		s.skippedKeys, s.skipsClearedAt = map[string]bool{}, time.Now()
 	}
-	// The zero time and that of a zero Unix timestamp never expire.
-	for start := timeCodec.EncodeKey(time.Unix(0, 1)); ; {
+	for start, limit := minDueValue, s.deleter.GetRoundSize(); ; {
 		now, isKnown := s.engine.GetResolver().Store.GetConfirmedTime()
-		s.dueValues = keyrange.Range{Start: timeCodec.EncodeKey(time.Unix(0, 1)), End: timeCodec.EncodeKey(now)}
+		s.dueValues = keyrange.Range{Start: minDueValue, End: timeCodec.EncodeKey(now)}
 		if !isKnown || start >= s.dueValues.End {
 			return nil
 		}
-		limit := s.deleter.GetRoundSize()
 		keys, next, err := s.listDueRecords(ctx, start, limit)
 		if err != nil {
 			return err
 		}
-		isLast := len(keys) < limit
-		if err := s.deleter.DeleteRecords(ctx, slices.DeleteFunc(keys, func(key string) bool { return s.skippedKeys[key] })); err != nil || !mayContinue() || isLast {
+		listedCount := len(keys)
+		if keys, err = s.omitPostponedKeys(ctx, keys, now); err != nil {
 			return err
 		}
-		start = next
+		if err := s.deleter.DeleteRecords(ctx, keys); err != nil || !mayContinue() || listedCount < limit {
+			return err
+		}
+		start, limit = next, s.deleter.GetRoundSize()+min(2*(listedCount-len(keys)), maxPostponedCount)
 	}
+}
+
+// omitPostponedKeys removes the skipped records, and those of a running import or restore. Such a job stops at
+// a key that another commit has changed since its start, and its operator can stop every writer but the expiry.
+func (s *sweeper) omitPostponedKeys(ctx context.Context, keys []string, now time.Time) ([]string, error) {
+	if keys = slices.DeleteFunc(keys, func(key string) bool { return s.skippedKeys[key] }); len(keys) == 0 {
+		return nil, nil
+	}
+	err := jobs.ListJobs(ctx, s.engine, false, func(job *jobs.Job) bool {
+		if !job.Kind.IsRemoval() && job.State == jobs.StateRunning && now.Sub(time.UnixMicro(int64(job.Cutoff))) < maxJobDelay {
+			keys = slices.DeleteFunc(keys, job.Scope.ContainsKey)
+		}
+		return true
+	})
+	return keys, err
 }
 
 // listDueRecords returns the keys of up to limit records whose entries are due, from start on, and the start of the next round.
