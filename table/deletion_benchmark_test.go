@@ -63,3 +63,48 @@ func BenchmarkDeletion(b *testing.B) {
 		}
 	}
 }
+
+// BenchmarkLease times the calls of a warm instance under the standard profile, in a tenant with 200 or 200,000 records.
+func BenchmarkLease(b *testing.B) {
+	records := table.NewTable[agentKey, int]("plain", table.InGroup(Orgs))
+	for _, recordCount := range []int{200, 200_000} {
+		b.Run(fmt.Sprint(recordCount), func(b *testing.B) {
+			instance := ledgertest.NewDatabase(b).OpenInstance()
+			for first := 0; first < recordCount; first += 200 {
+				requireResult(commitWrites(b, instance.DB, func(tx *ledger.Tx) {
+					for number := first; number < first+200; number++ {
+						records.InsertRecord(tx, agentKey{leasedKey.Org, number}, number)
+					}
+				}))(b)
+			}
+			instance.SetProfile(faultstore.GetStandardProfile())
+			durations := map[string]time.Duration{}
+			for b.Loop() {
+				var lease table.Lease[agentKey]
+				measureCall := func(name string, call func() error) {
+					startedAt := time.Now()
+					requireSuccess(b, call())
+					durations[name] += time.Since(startedAt)
+				}
+				commitWith := func(check func(*ledger.Tx, table.Lease[agentKey]) error) func() error {
+					return func() error {
+						return getError(instance.RunTransaction(b.Context(), func(tx *ledger.Tx) error {
+							records.PutRecord(tx, leasedKey, 0)
+							return check(tx, lease)
+						}))
+					}
+				}
+				measureCall("acquire", func() (err error) {
+					lease, err = orgLeases.AcquireLease(b.Context(), instance.DB, leasedKey, "holder", leaseDuration)
+					return err
+				})
+				measureCall("renew", func() error { return getError(orgLeases.RenewLease(b.Context(), instance.DB, lease)) })
+				measureCall("check", commitWith(orgLeases.CheckLease))
+				measureCall("release", commitWith(orgLeases.ReleaseLease))
+			}
+			for name, duration := range durations {
+				b.ReportMetric(duration.Seconds()*1000/float64(b.N), "ms/"+name)
+			}
+		})
+	}
+}

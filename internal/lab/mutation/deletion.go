@@ -1,10 +1,16 @@
 package mutation
 
+// Both a scripted test and the simulation must detect these edits.
+var (
+	expiryTrustsListing         = Edit{"internal/jobs/expiry/pass.go", ` && s.dueValues.ContainsKey(entries[0].Value)`, ``}
+	expiryUsesLaterClock        = Edit{"internal/jobs/expiry/pass.go", `now, isKnown := s.engine.GetResolver().Store.GetConfirmedTime()`, `now, isKnown := s.engine.GetResolver().Store.GetLatestTime(), true`}
+	rangeDeletionIgnoresIndexes = Edit{"internal/indexing/delete_range.go", ` || table.HasManifests`, ` || table == nil`}
+	leaseCheckIgnoresToken      = Edit{"table/lease.go", `records[0].Timestamp != lease.Token`, `!records[0].Exists`}
+)
+
 // rangeDeletionMutations break the ordinary deletion of a range of records.
 var rangeDeletionMutations = []Mutation{
-	{"range-deletion-leaves-index-entries", "table", "TestDeleteRangeDeletesOnlyItsQueryAndKeepsHistory", []Edit{
-		{"internal/indexing/delete_range.go", ` || table.HasManifests`, ` || table == nil`},
-	}},
+	{"range-deletion-leaves-index-entries", "table", "TestDeleteRangeDeletesOnlyItsQueryAndKeepsHistory", []Edit{rangeDeletionIgnoresIndexes}},
 	{"range-deletion-covers-other-tables", "table", "TestDeleteRangeDeletesOnlyItsQueryAndKeepsHistory", []Edit{
 		{"internal/indexing/delete_range.go", ` || !d.IsContiguous(scan.Keys)`, ``},
 	}},
@@ -15,16 +21,23 @@ var rangeDeletionMutations = []Mutation{
 
 // expiryMutations break the expiry of single records.
 var expiryMutations = []Mutation{
-	{"expiry-trusts-listing", "table", "TestExpiryKeepsRecordThatWasRenewedDuringPass", []Edit{
-		{"internal/jobs/expiry/pass.go", ` && s.dueValues.ContainsKey(entries[0].Value)`, ``},
+	{"expiry-trusts-listing", "table", "TestExpiryKeepsRecordThatWasRenewedDuringPass", []Edit{expiryTrustsListing}},
+	{"expiry-overtakes-restore", "table", "TestExpiryDoesNotStopRestore", []Edit{
+		{"internal/jobs/expiry/pass.go", `keys = slices.DeleteFunc(keys, job.Scope.ContainsKey)`, ``},
 	}},
-	{"expiry-uses-later-clock", "table", "TestOneWrongClockNeitherAdvancesNorDelaysExpiry", []Edit{
-		{"internal/jobs/expiry/pass.go", `now, isKnown := s.engine.GetResolver().Store.GetConfirmedTime()`, `now, isKnown := s.engine.GetResolver().Store.GetLatestTime(), true`},
-	}},
+	{"expiry-uses-later-clock", "table", "TestOneWrongClockNeitherAdvancesNorDelaysExpiry", []Edit{expiryUsesLaterClock}},
 	{"expiry-keeps-slow-leader", "table", "TestOneWrongClockNeitherAdvancesNorDelaysExpiry", []Edit{
 		{"internal/jobs/expiry/election.go", ` || now-state.heartbeatMicros > leaderTimeout.Microseconds()`, ``},
 	}},
 	{"expiry-followers-probe-at-fixed-interval", "table", "TestExpiryCostDoesNotGrowWithInstances", []Edit{
 		{"internal/jobs/expiry/election.go", `AddJitter(c.probeInterval)`, `AddJitter(10 * fleetProbeInterval)`},
 	}},
+}
+
+// simulatedDeletionMutations show that the simulation checks expiry, range deletion and leases.
+var simulatedDeletionMutations = []Mutation{
+	{"simulated-expiry-trusts-listing", "internal/lab/sim", "TestDeletions", []Edit{expiryTrustsListing}},
+	{"simulated-expiry-uses-later-clock", "internal/lab/sim", "TestDeletions", []Edit{expiryUsesLaterClock}},
+	{"simulated-range-deletion-leaves-index-entries", "internal/lab/sim", "TestDeletions", []Edit{rangeDeletionIgnoresIndexes}},
+	{"simulated-lease-check-ignores-token", "internal/lab/sim", "TestDeletions", []Edit{leaseCheckIgnoresToken}},
 }

@@ -2,9 +2,7 @@ package mutation
 
 // leaseMutations break the fencing and the timing of table.LeaseTable.
 var leaseMutations = []Mutation{
-	{"lease-check-ignores-token", "table", "TestLeasePassesOnlyAfterExpiryOrRelease", []Edit{
-		{"table/lease.go", `records[0].Timestamp != lease.Token`, `!records[0].Exists`},
-	}},
+	{"lease-check-ignores-token", "table", "TestLeasePassesOnlyAfterExpiryOrRelease", []Edit{leaseCheckIgnoresToken}},
 	{"ignored-lease-check-commits", "table", "TestHolderPausedBeforeCommitPointIsFenced", []Edit{
 		{"table/lease.go", `engine.UnwrapHandle(tx).GetTransaction().RecordError(err)`, ``},
 	}},

@@ -74,7 +74,7 @@ func (s *lifecycleRun) prepareRun(consumer *feedConsumer) {
 }
 
 // injectStoreClockFault makes the store's clock wrong, for the whole run or a part of it.
-func (s *lifecycleRun) injectStoreClockFault(r workload.Random) {
+func (s *simulation) injectStoreClockFault(r workload.Random) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.drawFaultLocked(r, 0.75, "store_clock") {

@@ -279,6 +279,8 @@ func buildReport(t *testing.T, seed uint64) seedReport {
 		runSeed = RunOutcomeSeed
 	case baseTenantSeed:
 		runSeed = RunTenantSeed
+	case baseDeletionSeed:
+		runSeed = RunDeletionSeed
 	case baseLifecycleSeed:
 		runSeed = RunLifecycleSeed
 	}
