@@ -22,3 +22,14 @@ These were compared by reasoning. `TestRestoreAndErasureOfTenantReviveNoLease` a
 The holder computes the deadline from the later of its clock and the store's, and a contender compares it with the earlier of its own two. One wrong clock can so lengthen a lease, but not shorten it.
 That alone would let a holder whose clock is an hour ahead block the key for an hour after its death. A waiting instance therefore also takes a lease whose renewal record it has seen unchanged
 for one duration on its monotonic clock. The holder cancels its work one duration after it *began* its last successful renewal, which is earlier.
+
+## Cost
+
+`BenchmarkLease`: means of 30 calls on a warm instance under the standard profile, in real time at a load average of 165 on 32 cores. Each call is a GET and a PUT.
+
+| Records in the tenant | Acquire | Renew | A write with a check | Release |
+| --- | --- | --- | --- | --- |
+| 200 | 111 ms | 110 ms | 95 ms | 109 ms |
+| 200,000 | 105 ms | 103 ms | 107 ms | 100 ms |
+
+On a local store cluster, the example's standby webhook posted its first event 11.6 s after the holder of a 15 s lease was killed, and 11.7 s in peer mode.

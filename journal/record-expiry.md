@@ -40,3 +40,9 @@ The heartbeat is the leader's confirmed time, the earlier of its clock and the s
 Heartbeats follow only rounds that succeed, so an older release that cannot write the table does not keep the role.
 
 **Wrong guess.** `Clock.GetLatestTime` was documented as a time that one clock cannot lower. An instance that had not yet decided between its clock and a store that was behind returned the earlier one. A lease test found it.
+
+**The simulation showed that a live writer stops a tenant's restore**: the holders of a lease overtook 20 jobs in a row. An operator can stop those or exclude their table, but cannot stop the expiry, which has the same effect
+whenever a record that the job would replace becomes due. A round therefore leaves out the keys of running imports and restores, for an hour at most, because a job can be abandoned. That check is outside the transaction,
+so a deletion in flight can still stop a job that has just started. A new job then succeeds.
+
+[The journal of range deletion](range-deletion.md#cost) has the times for 200 and 200,000 due records. The effect of such a backlog on other writers was not measured.
