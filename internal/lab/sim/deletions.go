@@ -86,7 +86,11 @@ func (s *deletionRun) runClients(r workload.Random) {
 	close(s.finished)
 	s.stopFaults()
 	others.Wait()
-	if s.faults.reportsTime && s.faults.maxClockOffset == 0 && s.storeClockOffset >= 0 {
+	// The instances' clock offsets outlast the faults, and may delay the expiry by as much.
+	s.mutex.Lock()
+	s.storeClockFaultEnd = time.Now()
+	s.mutex.Unlock()
+	if s.faults.reportsTime && s.faults.maxClockOffset < maxExpiryDelay/2 {
 		for _, tenant := range tenants {
 			writers.Go(tenant.requireExpiry)
 		}
