@@ -56,6 +56,7 @@ linters:
             - pkg: github.com/nuvola-fleet/ledger/internal/read
             - pkg: github.com/nuvola-fleet/ledger/internal/txn
             - pkg: github.com/nuvola-fleet/ledger/internal/engine
+            - pkg: github.com/nuvola-fleet/ledger/internal/jobs
         overload:
           files: ["**/internal/overload/**", "!$test"]
           allow:
@@ -73,6 +74,7 @@ linters:
             - pkg: github.com/nuvola-fleet/ledger/internal/read
             - pkg: github.com/nuvola-fleet/ledger/internal/txn
             - pkg: github.com/nuvola-fleet/ledger/internal/engine
+            - pkg: github.com/nuvola-fleet/ledger/internal/jobs
         policy:
           files: ["**/internal/policy/**", "!$test"]
           deny:
@@ -84,6 +86,7 @@ linters:
             - pkg: github.com/nuvola-fleet/ledger/internal/read
             - pkg: github.com/nuvola-fleet/ledger/internal/txn
             - pkg: github.com/nuvola-fleet/ledger/internal/engine
+            - pkg: github.com/nuvola-fleet/ledger/internal/jobs
         layout:
           files: ["**/internal/layout/**", "**/internal/placement/**", "!$test"]
           deny:
@@ -94,6 +97,7 @@ linters:
             - pkg: github.com/nuvola-fleet/ledger/internal/read
             - pkg: github.com/nuvola-fleet/ledger/internal/txn
             - pkg: github.com/nuvola-fleet/ledger/internal/engine
+            - pkg: github.com/nuvola-fleet/ledger/internal/jobs
         storeio:
           files: ["**/internal/storeio/**", "!$test"]
           deny:
@@ -103,6 +107,7 @@ linters:
             - pkg: github.com/nuvola-fleet/ledger/internal/read
             - pkg: github.com/nuvola-fleet/ledger/internal/txn
             - pkg: github.com/nuvola-fleet/ledger/internal/engine
+            - pkg: github.com/nuvola-fleet/ledger/internal/jobs
         delivery:
           files: ["**/internal/delivery/**", "!$test"]
           deny:
@@ -111,6 +116,7 @@ linters:
             - pkg: github.com/nuvola-fleet/ledger/internal/read
             - pkg: github.com/nuvola-fleet/ledger/internal/txn
             - pkg: github.com/nuvola-fleet/ledger/internal/engine
+            - pkg: github.com/nuvola-fleet/ledger/internal/jobs
         partition:
           files: ["**/internal/partition/**", "!$test"]
           deny:
@@ -118,6 +124,7 @@ linters:
             - pkg: github.com/nuvola-fleet/ledger/internal/read
             - pkg: github.com/nuvola-fleet/ledger/internal/txn
             - pkg: github.com/nuvola-fleet/ledger/internal/engine
+            - pkg: github.com/nuvola-fleet/ledger/internal/jobs
         # A writer's state machine performs no I/O.
         machine:
           files: ["**/internal/partition/writer/machine/**", "!$test"]
@@ -134,15 +141,18 @@ linters:
             - pkg: github.com/nuvola-fleet/ledger/internal/read
             - pkg: github.com/nuvola-fleet/ledger/internal/txn
             - pkg: github.com/nuvola-fleet/ledger/internal/engine
+            - pkg: github.com/nuvola-fleet/ledger/internal/jobs
         read:
           files: ["**/internal/read/**", "**/internal/feed/**", "!$test"]
           deny:
             - pkg: github.com/nuvola-fleet/ledger/internal/txn
             - pkg: github.com/nuvola-fleet/ledger/internal/engine
+            - pkg: github.com/nuvola-fleet/ledger/internal/jobs
         txn:
           files: ["**/internal/txn/**", "!$test"]
           deny:
             - pkg: github.com/nuvola-fleet/ledger/internal/engine
+            - pkg: github.com/nuvola-fleet/ledger/internal/jobs
         # The protocol reaches a head only through package partition.
         protocol:
           files: ["**/internal/txn/**", "**/internal/read/**", "**/internal/feed/**", "**/internal/conflict/**", "!$test"]

@@ -5,9 +5,9 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/nuvola-fleet/ledger/internal/engine/removal"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
 	"github.com/nuvola-fleet/ledger/internal/jobs"
+	"github.com/nuvola-fleet/ledger/internal/jobs/removal"
 )
 
 // EraseKey deletes key and destroys all its values. It cannot be undone. When it returns nil, no stored

@@ -5,8 +5,8 @@ import (
 	"iter"
 
 	"github.com/nuvola-fleet/ledger/internal/engine"
-	"github.com/nuvola-fleet/ledger/internal/engine/removal"
 	"github.com/nuvola-fleet/ledger/internal/format/tree"
+	"github.com/nuvola-fleet/ledger/internal/jobs/removal"
 	"github.com/nuvola-fleet/ledger/internal/read"
 )
 

@@ -5,8 +5,8 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/nuvola-fleet/ledger/internal/engine/removal"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
+	"github.com/nuvola-fleet/ledger/internal/jobs/removal"
 )
 
 // Retention limits how long data is kept. An age is 0 or at least one second, and one must be set.

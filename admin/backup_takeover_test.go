@@ -83,7 +83,7 @@ func TestBackupNeedsNoLaterPassToReplaceTruncatedHistory(t *testing.T) {
 			}
 		}}
 		backUpDatabase(t, openDatabase(t, connection), rejectPuts(backup, "starts/000001/"), true)
-		requireSameData(t, restoreBackup(t, memstore.NewStore(), backup, restoreOptions), eraser, admin.ExportOptions{History: true})
+		requireSameData(t, restoreBackup(t, memstore.NewStore(), backup, restoreOptions), eraser, admin.ExportOptions{History: true}, false)
 		if !connection.isStarted.Load() {
 			t.Error("the erasure has not run")
 		}

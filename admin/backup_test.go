@@ -241,13 +241,33 @@ func TestFeedContinuesOnRestoredDatabase(t *testing.T) {
 // jobLinePattern matches the lines of jobs in an export, and that of their history floor.
 var jobLinePattern = regexp.MustCompile(`(?m)^\{("namespace":"job"|"ledger_history_floor":\{"start_base64":"amE="|"ledger_export_end").*\n`)
 
-// requireSameData is requireSameState for a copy that may precede the last jobs of source.
-func requireSameData(t *testing.T, restored, source *ledger.DB, options admin.ExportOptions) {
+// requireSameData is requireSameState for a copy that may precede the end of the erasures of source. With hasJobs,
+// it must have the same jobs once it has resumed them, and otherwise none.
+func requireSameData(t *testing.T, restored, source *ledger.DB, options admin.ExportOptions, hasJobs bool) {
 	t.Helper()
 	exportData := func(db *ledger.DB) string {
 		return jobLinePattern.ReplaceAllString(getRecordLines(exportDatabase(t, db, options)), "")
 	}
 	if actual, expected := exportData(restored), exportData(source); actual != expected {
 		t.Fatalf("data of the restored database:\n%.3000s\nexpected:\n%.3000s", actual, expected)
+	}
+	finishJobs := func(db *ledger.DB) (descriptions []string) {
+		for job, err := range admin.ListJobs(t.Context(), db, admin.ListJobsOptions{IncludeFinished: true}) {
+			if mustSucceed(t, err); job.State == admin.JobRunning {
+				job, err = admin.ResumeJob(t.Context(), db, job.ID)
+				mustSucceed(t, err)
+			}
+			if strings.HasPrefix(job.Kind, "erase") { // The restore itself may be a job of the copy.
+				descriptions = append(descriptions, fmt.Sprint(job.ID, " ", job.Kind, " ", job.State, " ", job.Cutoff, " ", string(job.Result)))
+			}
+		}
+		return descriptions
+	}
+	var expected []string
+	if hasJobs {
+		expected = finishJobs(source)
+	}
+	if actual := finishJobs(restored); !slices.Equal(actual, expected) {
+		t.Fatalf("jobs of the restored database: %.3000q, expected %.3000q", actual, expected)
 	}
 }

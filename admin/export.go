@@ -7,7 +7,7 @@ import (
 
 	"github.com/nuvola-fleet/ledger"
 	"github.com/nuvola-fleet/ledger/internal/engine"
-	"github.com/nuvola-fleet/ledger/internal/engine/removal"
+	"github.com/nuvola-fleet/ledger/internal/jobs/removal"
 	"github.com/nuvola-fleet/ledger/internal/transfer"
 )
 

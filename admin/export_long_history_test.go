@@ -74,7 +74,7 @@ func TestRemovalAmongVersionsOfOneKeyDoesNotAbortBackup(t *testing.T) {
 						}
 					}}
 					options := admin.ExportOptions{History: true}
-					requireSameData(t, copyDatabase(t, openDatabase(t, connection), options), eraser, options)
+					requireSameData(t, copyDatabase(t, openDatabase(t, connection), options), eraser, options, name == "export" || !isDeleted)
 					if !connection.isStarted.Load() {
 						t.Error("the erasure has not run")
 					}

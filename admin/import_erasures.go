@@ -3,9 +3,9 @@ package admin
 import (
 	"slices"
 
-	"github.com/nuvola-fleet/ledger/internal/engine/removal"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/format/tree"
+	"github.com/nuvola-fleet/ledger/internal/jobs/removal"
 )
 
 // isErasure reports whether floor is that of an erasure that removes keys, and has not been joined with another range.

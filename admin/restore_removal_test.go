@@ -12,10 +12,10 @@ import (
 	"github.com/nuvola-fleet/ledger"
 	"github.com/nuvola-fleet/ledger/admin"
 	"github.com/nuvola-fleet/ledger/internal/engine"
-	"github.com/nuvola-fleet/ledger/internal/engine/removal"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
 	"github.com/nuvola-fleet/ledger/internal/format/tree"
+	"github.com/nuvola-fleet/ledger/internal/jobs/removal"
 	"github.com/nuvola-fleet/ledger/internal/lab/jobtest"
 	"github.com/nuvola-fleet/ledger/internal/read"
 	"github.com/nuvola-fleet/ledger/ledgertest"
@@ -132,7 +132,7 @@ func TestIncrementPassesOnErasuresWhoseFloorsAreJoined(t *testing.T) {
 		}
 		store, restored = importIntoNewStore(t, chain.files[0], chain.files[1], convertToThirdRelease(chain.files[2]))
 		requireNoRemnants(t, store, "secret")
-		requireSameData(t, restored, db, admin.ExportOptions{})
+		requireSameData(t, restored, db, admin.ExportOptions{}, false)
 	})
 }
 

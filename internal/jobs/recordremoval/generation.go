@@ -4,9 +4,9 @@ import (
 	"context"
 
 	"github.com/nuvola-fleet/ledger/internal/engine"
-	"github.com/nuvola-fleet/ledger/internal/engine/removal"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
+	"github.com/nuvola-fleet/ledger/internal/jobs/removal"
 )
 
 // The start of each import, restore, deletion and erasure of a parent writes its generation key. An import or restore so

@@ -7,9 +7,9 @@ import (
 
 	"github.com/nuvola-fleet/ledger/internal/catalog"
 	"github.com/nuvola-fleet/ledger/internal/engine"
-	"github.com/nuvola-fleet/ledger/internal/engine/removal"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
 	"github.com/nuvola-fleet/ledger/internal/jobs"
+	"github.com/nuvola-fleet/ledger/internal/jobs/removal"
 	"github.com/nuvola-fleet/ledger/table/tabletype"
 )
 

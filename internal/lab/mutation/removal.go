@@ -1,6 +1,6 @@
 package mutation
 
-const removalTests = "internal/engine/removal"
+const removalTests = "internal/jobs/removal"
 
 // removalMutations break range deletion, erasure and retention.
 var removalMutations = []Mutation{
@@ -33,7 +33,7 @@ var removalMutations = []Mutation{
 		{"internal/jobs/start.go", `RequireCommitAfter(minCutoff)`, `RequireCommitAfter(0 * minCutoff)`},
 	}},
 	{"removal-deletes-later-value", removalTests, "TestResumedRemovalKeepsExactlyTheRecordsAboveItsCutoff", []Edit{
-		{"internal/engine/removal/batch.go", `value.Timestamp <= b.cutoff`, `true`},
+		{"internal/jobs/removal/batch.go", `value.Timestamp <= b.cutoff`, `true`},
 	}},
 	{"erasure-purges-later-version", removalTests, "TestErasureKeepsAndReportsRecordThatWasRewrittenAboveItsCutoff", []Edit{
 		{"internal/jobs/recordremoval/range_erase.go", `manifestPurge.Ranges = cutoff,`, `manifestPurge.Ranges = purge.MaxTimestamp,`},
@@ -42,13 +42,13 @@ var removalMutations = []Mutation{
 		{"internal/jobs/recordremoval/range_erase.go", `version.Timestamp > c.cutoff &&`, `false &&`},
 	}},
 	{"erasure-keeps-its-scope", removalTests, "TestOperatorResumesErasureWithoutItsArguments", []Edit{
-		{"internal/engine/removal/job.go", `!record.Kind.IsErasure()`, `true`},
+		{"internal/jobs/removal/job.go", `!record.Kind.IsErasure()`, `true`},
 	}},
 	{"removal-resends-erased-key", removalTests, "TestDelayedPrewriteOfRemovalNamesNoErasedEntry", []Edit{
 		{"internal/jobs/step.go", `last.MarkErasable()`, ``},
 	}},
 	{"erasure-schedules-no-sweep", scenarios, "TestNodeStoredAfterErasureIsSweptWithoutOperator", []Edit{
-		{"internal/engine/removal/erase.go", `ScheduleSweeps(ctx, starts)`, `ScheduleSweeps(ctx, starts[:0])`},
+		{"internal/jobs/removal/erase.go", `ScheduleSweeps(ctx, starts)`, `ScheduleSweeps(ctx, starts[:0])`},
 	}},
 	{"stale-instance-reclaims-current-load", scenarios, "TestErasureCoversLoadsThatCreatedNoDatabase", []Edit{
 		{"internal/partition/bulk/abandoned.go", `storedID != currentID`, `len(storedID) == 0`},
@@ -60,7 +60,7 @@ var removalMutations = []Mutation{
 		{"internal/registry/protections.go", `min(cutoff, limit)`, `max(cutoff, limit)`},
 	}},
 	{"protection-ignores-earlier-trim", removalTests, "TestReadersFinishNoEarlierTrim", []Edit{
-		{"internal/engine/removal/protection.go", `range p.unfinished {`, `range p.unfinished[:0] {`},
+		{"internal/jobs/removal/protection.go", `range p.unfinished {`, `range p.unfinished[:0] {`},
 	}},
 	{"erasure-floor-accepts-absent-key", removalTests, "TestErasureKeepsEarlierStatesOfOtherIndexValues", []Edit{
 		{"internal/read/floor.go", `entry.Timestamp != 0`, `true`},
@@ -85,31 +85,31 @@ var removalMutations = []Mutation{
 		{"internal/feed/start.go", `view.Clock >= timestamp`, `true`},
 	}},
 	{"erasure-skips-tentative-entries", removalTests, "TestErasureRemovesEntriesOfDeadAttempt", []Edit{
-		{"internal/engine/removal/settle.go", `status.State != head.StateCommitted`, `status.State == head.StateCommitted`},
+		{"internal/jobs/removal/settle.go", `status.State != head.StateCommitted`, `status.State == head.StateCommitted`},
 	}},
 	{"erasure-keeps-frozen-head", removalTests, "TestErasureRemovesIntentsThatOtherHeadsHaveCopied", []Edit{
-		{"internal/engine/removal/settle.go", `stored.Phase == head.PhaseFrozen`, `false`},
+		{"internal/jobs/removal/settle.go", `stored.Phase == head.PhaseFrozen`, `false`},
 	}},
 	{"erasure-keeps-unrelated-initial-state", removalTests, "TestErasureRemovesIntentsThatOtherHeadsHaveCopied", []Edit{
-		{"internal/engine/removal/settle.go", `len(view.GetUncreatedLinks()) > 0`, `false`},
+		{"internal/jobs/removal/settle.go", `len(view.GetUncreatedLinks()) > 0`, `false`},
 	}},
 	{"erasure-skips-trimmed-entries", removalTests, "TestErasureReachesTrimmedEntryInReplacedNode", []Edit{
 		{"internal/jobs/recordremoval/range_erase.go", `if timestamp != 0 {`, `if false {`},
 	}},
 	{"erasure-keeps-inherited-rejection", removalTests, "TestErasureRemovesRejectionsThatOtherHeadsHaveInherited", []Edit{
-		{"internal/engine/removal/settle.go", `conflict.HasRejectionOf(view, keys)`, `false`},
+		{"internal/jobs/removal/settle.go", `conflict.HasRejectionOf(view, keys)`, `false`},
 	}},
 	{"erasure-keeps-earlier-purge", removalTests, "TestRepeatedErasureFinishesPurgeOfUnlistedEntry", []Edit{
-		{"internal/engine/removal/settle.go", `view, err = r.FinishCompaction(ctx, view)`, ``},
+		{"internal/jobs/removal/settle.go", `view, err = r.FinishCompaction(ctx, view)`, ``},
 	}},
 	{"erasure-keeps-cursor-of-purge", removalTests, "TestErasureLeavesNoEntryInCursorOfOtherCompaction", []Edit{
-		{"internal/engine/removal/purge.go", `current.Head.HasPurge(other.ID)`, `false`},
+		{"internal/jobs/removal/purge.go", `current.Head.HasPurge(other.ID)`, `false`},
 	}},
 	{"erasure-keeps-cursor-of-deletion", removalTests, "TestErasureLeavesNoEntryInCursorOfOtherCompaction", []Edit{
-		{"internal/engine/removal/purge.go", `d.Cursor == earlier.Cursor`, `false`},
+		{"internal/jobs/removal/purge.go", `d.Cursor == earlier.Cursor`, `false`},
 	}},
 	{"expiry-ignores-intents", removalTests, "TestPassExpiresValueThatIsStillAnIntent", []Edit{
-		{"internal/engine/removal/expiry.go", `len(intents) > 0`, `len(intents) < 0`},
+		{"internal/jobs/removal/expiry.go", `len(intents) > 0`, `len(intents) < 0`},
 	}},
 	{"gc-leaves-compaction", removalTests, "TestGarbageCollectionFinishesPurgeOfDeadInstance", []Edit{
 		{"admin/gc.go", `view, err = c.remover.FinishCompaction(ctx, view)`, ``},
@@ -184,7 +184,7 @@ var removalMutations = []Mutation{
 		{"internal/format/head/status.go", `h.HistoryFloors.hidesStatus(attempt)`, `false`},
 	}},
 	{"purge-leaves-intents-of-other-heads", scenarios, "TestWriterInDoubtIsNotToldThatItsErasedCommitFailed", []Edit{
-		{"internal/engine/removal/settle.go", `searched = keyrange.Set{{}}`, ``},
+		{"internal/jobs/removal/settle.go", `searched = keyrange.Set{{}}`, ``},
 	}},
 	{"reader-accepts-presumed-abort", scenarios, "TestPausedReaderDoesNotTakeErasedCommitRecordForAbort", []Edit{
 		{"internal/conflict/presumed.go", `return head.Status{}, errIntentOutdated`, ``},
@@ -193,7 +193,7 @@ var removalMutations = []Mutation{
 		{"internal/delivery/outbox/scrub.go", `stored.owner == earlier.owner && posted.serial <= earlier.lastSerial`, `false`},
 	}},
 	{"erasure-keeps-statuses", scenarios, "TestErasureRemovesKeyFromStatusOfIdleHead", []Edit{
-		{"internal/engine/removal/erase.go", `r.resolver.ForgetRequests(ctx, view, part)`, `view, nil`},
+		{"internal/jobs/removal/erase.go", `r.resolver.ForgetRequests(ctx, view, part)`, `view, nil`},
 	}},
 	{"erasure-removes-manifests-first", removalTests, "TestInterruptedErasureCanBeRepeated", []Edit{
 		{"internal/jobs/recordremoval/range_erase.go", `entryPurges, recordPurges)`, `recordPurges, entryPurges)`},
@@ -205,10 +205,10 @@ var removalMutations = []Mutation{
 		{"internal/jobs/schema/drop.go", `return errDropFinished`, ``},
 	}},
 	{"expiry-trusts-one-clock", removalTests, "TestOneWrongClockExpiresNothing", []Edit{
-		{"internal/engine/removal/retention.go", `now.Add(-age)`, `r.partitions.Store.GetLatestTime().In(now.Location()).Add(-age)`},
+		{"internal/jobs/removal/retention.go", `now.Add(-age)`, `r.partitions.Store.GetLatestTime().In(now.Location()).Add(-age)`},
 	}},
 	{"expiry-deletes-renewed-value", "internal/lab/sim", "TestRemovals", []Edit{
-		{"internal/engine/removal/expiry.go", `entry.IsTombstone() || entry.Timestamp > p.cutoff`, `entry.IsTombstone()`},
+		{"internal/jobs/removal/expiry.go", `entry.IsTombstone() || entry.Timestamp > p.cutoff`, `entry.IsTombstone()`},
 	}},
 	{"trim-removes-tombstone-of-retained-value", removalTests, "TestTrimmingKeepsDeletionOfRetainedValue", []Edit{
 		{"internal/format/compaction/purge.go", `current.key == retainedKey`, `current.key == retainedKey && false`},
@@ -223,7 +223,7 @@ var removalMutations = []Mutation{
 		{"internal/read/position.go", `position, !hasValue)`, `position, false)`},
 	}},
 	{"erasure-deletes-without-gap", removalTests, "TestUnfinishedErasureOfStreamSkipsNoEvent", []Edit{
-		{"internal/engine/removal/batch.go", `IncludesRecords: b.isErasure`, `IncludesRecords: false`},
+		{"internal/jobs/removal/batch.go", `IncludesRecords: b.isErasure`, `IncludesRecords: false`},
 	}},
 	{"position-trusts-imported-event", removalTests, "TestExportWithoutExpiriesRefusesPositionsAfterReturnedEvent", []Edit{
 		{"internal/read/position.go", `err == nil && isImported &&`, `false && isImported &&`},
