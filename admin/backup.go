@@ -9,6 +9,7 @@ import (
 	"github.com/nuvola-fleet/ledger"
 	"github.com/nuvola-fleet/ledger/internal/base/config"
 	"github.com/nuvola-fleet/ledger/internal/engine"
+	"github.com/nuvola-fleet/ledger/internal/format/codec"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
 	"github.com/nuvola-fleet/ledger/internal/jobs/removal"
 	"github.com/nuvola-fleet/ledger/internal/partition/directory"
@@ -116,9 +117,17 @@ func (j *backupJob) runPasses(ctx context.Context) error {
 	// hasFoundErasures means that a pass has begun during this call, and has searched for erasures that the log lacks.
 	hasFoundErasures := false
 	return repeatPass(ctx, j.engine, 0, func() (bool, error) {
-		start, err := j.getStartTask(passIndex).agreeOnResult(ctx, func(ctx context.Context) (passStart, error) {
+		startTask := j.getStartTask(passIndex)
+		// Version 0.4 compatibility: until finalization, the start has all erased keys.
+		hasPages := !j.isPrivateCopy && j.engine.GetReader().Partitions.Directory.Format.RequireCurrentFormat(ctx) == nil
+		if hasPages {
+			startTask.ResultVersion = codec.FormatVersion
+		}
+		start, err := startTask.agreeOnResult(ctx, func(ctx context.Context) (passStart, error) {
 			start, err := j.startPass(ctx, passIndex)
-			start.IsContinuation = j.plan.History && end.Continues && hasFoundErasures
+			if start.IsContinuation = j.plan.History && end.Continues && hasFoundErasures; err == nil && hasPages {
+				err = j.storeErasedKeyPages(ctx, passIndex, &start)
+			}
 			return start, err
 		})
 		if err != nil {

@@ -1,17 +1,14 @@
 package admin_test
 
 import (
-	"errors"
 	"strconv"
 	"testing"
 	"testing/synctest"
 
-	"github.com/nuvola-fleet/ledger/admin"
 	"github.com/nuvola-fleet/ledger/internal/engine"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
 	"github.com/nuvola-fleet/ledger/internal/jobs/removal"
-	"github.com/nuvola-fleet/ledger/internal/lab/knownbug"
 	"github.com/nuvola-fleet/ledger/internal/lab/scenario"
 	"github.com/nuvola-fleet/ledger/ledgertest"
 	"github.com/nuvola-fleet/ledger/objectstore"
@@ -21,11 +18,13 @@ import (
 func TestBackupAfterManyErasuresFitsObjectSizeLimit(t *testing.T) {
 	// The limit and the count are scaled down. At the 32 MiB of the stand-in, it takes over a million entries.
 	const maxObjectSize, batchCount, batchSize = 64 << 10, 2, 4000
-	expectation := knownbug.ExpectFailure(t, "erased-keys-exceed-object-size")
 	synctest.Test(t, func(t *testing.T) {
 		db, destination := ledgertest.NewDatabase(t).OpenInstance().DB, scenario.NewConnection(memstore.NewStore())
 		destination.FailRequests(func(request scenario.Request) bool { return len(request.Body) > maxObjectSize }, objectstore.ErrRejected)
-		mustPutValue(t, db, "key", nil)
+		for index := 0; index < batchCount*batchSize; index += 400 { // Their entries are on all pages.
+			mustPutValue(t, db, strconv.Itoa(index), []byte("secret"))
+			mustPutValue(t, db, strconv.Itoa(index), nil)
+		}
 		timestamp := strconv.FormatUint(uint64(backUpDatabase(t, db, destination, true).Timestamp), 10)
 		for batchIndex := range batchCount { // Each write is the entry of one EraseKey in the erasure log.
 			mustSucceed(t, removal.NewRemover(engine.UnwrapHandle(db)).RunTransaction(t.Context(), func(run *engine.Run) error {
@@ -36,10 +35,9 @@ func TestBackupAfterManyErasuresFitsObjectSizeLimit(t *testing.T) {
 				return nil
 			}))
 		}
-		if _, err := admin.BackUpDatabase(t.Context(), db, destination, admin.BackupOptions{History: true}); errors.Is(err, objectstore.ErrRejected) {
-			expectation.Errorf("BackUpDatabase: %v, expected objects of at most %d bytes", err, maxObjectSize)
-		} else if err != nil {
-			t.Fatal(err)
-		}
+		backUpDatabase(t, db, destination, true)
+		store := memstore.NewStore()
+		restoreBackup(t, store, destination, restoreOptions)
+		requireNoRemnant(t, store, "secret")
 	})
 }

@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"github.com/nuvola-fleet/ledger/internal/base/background"
+	"github.com/nuvola-fleet/ledger/internal/jobs/tasks"
 	"github.com/nuvola-fleet/ledger/internal/storeio"
 	"github.com/nuvola-fleet/ledger/internal/transfer"
 	"github.com/nuvola-fleet/ledger/objectstore"
@@ -25,6 +26,8 @@ type passStart struct {
 	ErasedKeys []exportErasedKey `json:"erased_keys,omitempty"`
 	// ErasedParts is the result of backupPlan.listErasedParts.
 	ErasedParts []int `json:"erased_parts,omitempty"`
+	// ErasedKeyPages has further ErasedKeys. Version 0.4 would ignore it, so the start then has envelope version 3.
+	ErasedKeyPages erasedKeyPages `json:"erased_key_pages,omitzero"`
 	// IsContinuation is exportPass.isContinuation. A call that joins such a pass may need another.
 	IsContinuation bool `json:"is_continuation,omitempty"`
 	// Lineage is the encoded directory.Lineage of the database.
@@ -90,10 +93,10 @@ func (b backupStore) countResults(ctx context.Context, prefix string) (resultCou
 }
 
 // typedTasks are tasks whose results are stored as JSON.
-type typedTasks[Result any] struct{ transfer.Tasks }
+type typedTasks[Result any] struct{ tasks.Tasks }
 
 func newTasks[Result any](client *storeio.Client, count int, prefix string) typedTasks[Result] {
-	return typedTasks[Result]{transfer.Tasks{Client: client, Prefix: prefix, Count: count}}
+	return typedTasks[Result]{tasks.Tasks{Client: client, Prefix: prefix, Count: count}}
 }
 
 // finishTasks returns when this process and the others have finished all tasks.
@@ -119,6 +122,14 @@ func (t typedTasks[Result]) agreeOnResult(ctx context.Context, compute func(cont
 		return result, err
 	}
 	return t.loadResult(ctx, 0)
+}
+
+func (t typedTasks[Result]) storeResult(ctx context.Context, index int, result Result) error {
+	encoded, err := json.Marshal(result)
+	if err != nil {
+		return err
+	}
+	return t.StoreResult(ctx, index, encoded)
 }
 
 func (t typedTasks[Result]) loadResult(ctx context.Context, index int) (Result, error) {

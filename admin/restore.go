@@ -22,7 +22,10 @@ type RestoreOptions struct {
 	// JobID is required. See ledger.WithJobID. The first call with it selects the backup.
 	JobID string
 	// Until, if set, selects the last backup at or before that timestamp instead of the last of all.
-	Until      ledger.Timestamp
+	Until ledger.Timestamp
+	// AsOf, if set instead, restores exactly the state at that timestamp, from a backup with history. If a removal
+	// has destroyed a part of that state before the next backup, the error is ledger.ErrHistoryUnavailable.
+	AsOf       ledger.Timestamp
 	OnProgress ProgressFunc
 	// DatabaseOptions configure the connections to both stores. They must be the same in all processes.
 	DatabaseOptions []ledger.Option
@@ -37,6 +40,9 @@ type RestoreOptions struct {
 func RestoreDatabase(ctx context.Context, store, source objectstore.Store, options RestoreOptions) (report BackupReport, err error) {
 	if err := jobs.CheckID(options.JobID); err != nil {
 		return report, err
+	}
+	if options.Until != 0 && options.AsOf != 0 {
+		return report, fmt.Errorf("%w: Until and AsOf exclude each other", ledger.ErrInvalidArgument)
 	}
 	err = storeio.UseClient(ctx, source, options.DatabaseOptions, func(sourceClient *storeio.Client) error {
 		job := &restoreJob{source: backupStore{sourceClient}, options: options}
@@ -93,7 +99,12 @@ func (j *restoreJob) newRequest(ctx context.Context) (request load.Request, err 
 	if j.plan, err = j.source.getPlanTask().loadResult(ctx, 0); err != nil {
 		return request, err
 	}
-	digest := sha256.Sum256(fmt.Append(nil, j.plan, j.passes[0].Header.Timestamp, j.options.Until))
+	if j.options.AsOf != 0 {
+		if passCount, err = j.selectPassAsOf(isComplete); err != nil {
+			return request, err
+		}
+	}
+	digest := sha256.Sum256(fmt.Append(nil, j.plan, j.passes[0].Header.Timestamp, j.options.Until, j.options.AsOf))
 	parameters, err := json.Marshal(restoreParameters{passCount})
 	return load.Request{ID: j.options.JobID, Kind: load.KindRestore, InputDigest: digest[:], Parameters: parameters}, cmp.Or(err, j.plan.checkPlan())
 }
@@ -113,7 +124,9 @@ func (j *restoreJob) selectPasses(ctx context.Context, job *load.Job) (err error
 	j.passes = j.passes[:parameters.PassCount]
 	j.header, j.erasedKeys = j.passes[len(j.passes)-1].Header, map[removal.KeyDigest]uint64{}
 	for _, start := range j.passes {
-		addErasedKeys(j.erasedKeys, start.ErasedKeys)
+		if err := j.source.loadErasedKeys(ctx, start, j.erasedKeys); err != nil {
+			return err
+		}
 		if err := j.plan.removeErasedStarts(start.ErasedParts); err != nil {
 			return err
 		}
@@ -124,9 +137,13 @@ func (j *restoreJob) selectPasses(ctx context.Context, job *load.Job) (err error
 		}
 	}
 	job.Origin = j.header.getOrigin()
+	job.Origin.Timestamp = j.getTimestamp()
 	j.load = job.Load
 	return nil
 }
+
+// getTimestamp returns that of the restored state.
+func (j *restoreJob) getTimestamp() uint64 { return cmp.Or(uint64(j.options.AsOf), j.header.Timestamp) }
 
 func (j *restoreJob) buildDatabase(ctx context.Context, job *load.Job) (starts []string, result json.RawMessage, err error) {
 	if err := j.selectPasses(ctx, job); err != nil {
@@ -150,8 +167,11 @@ func (j *restoreJob) buildDatabase(ctx context.Context, job *load.Job) (starts [
 		}
 		return sum, err
 	})
+	if err == nil && recordCount == 0 && j.options.AsOf != 0 {
+		err = fmt.Errorf("%w: timestamp %s is before the first commit; the unit is microseconds", ledger.ErrHistoryUnavailable, describeTimestamp(j.getTimestamp()))
+	}
 	if err == nil {
-		result, err = json.Marshal(BackupReport{ledger.Timestamp(j.header.Timestamp), recordCount})
+		result, err = json.Marshal(BackupReport{ledger.Timestamp(j.getTimestamp()), recordCount})
 	}
 	return starts, result, err
 }

@@ -77,7 +77,7 @@ func (j *restoreJob) restorePart(ctx context.Context, partIndex int) (part resto
 	chain, err := j.openChain(ctx, partIndex)
 	if err == nil {
 		lastKey := ""
-		loadVersion := chain.selectLoadedVersions(func(version tree.Entry) error {
+		filter := &asOfFilter{timestamp: j.getTimestamp(), visit: func(version tree.Entry) error {
 			if streams.IsMarkerKey(version.Key) && !keys.ContainsKey(version.Key) { // A possibleGap can extend into the next part.
 				if version.Key = findLastMarkerKey(streams.GetPrefix(version.Key), keys.End); version.Key <= lastKey {
 					return nil
@@ -85,9 +85,10 @@ func (j *restoreJob) restorePart(ctx context.Context, partIndex int) (part resto
 			}
 			part.RecordCount, lastKey = part.RecordCount+1, version.Key
 			return writer.AddVersion(version)
-		})
+		}}
+		loadVersion := chain.selectLoadedVersions(filter.addVersion)
 		bounds, err = chain.mergeIncrements(ctx, loadVersion)
-		err = cmp.Or(err, loadVersion(tree.Entry{}))
+		err = cmp.Or(err, loadVersion(tree.Entry{}), filter.requireCompleteState(bounds.floors))
 	}
 	if header := bounds.onlyHeader; err == nil && (header == nil || header.getOrigin() != j.header.getOrigin()) {
 		err = fmt.Errorf("%w: it belongs to another backup", ledger.ErrCorrupt)
@@ -95,7 +96,7 @@ func (j *restoreJob) restorePart(ctx context.Context, partIndex int) (part resto
 	if err != nil {
 		return part, fmt.Errorf("part %d of the backup: %w", partIndex, err)
 	}
-	writer.SetHistoryBounds(bounds.floors, bounds.timestamp)
+	writer.SetHistoryBounds(bounds.floors, j.getTimestamp())
 	part.Leaves, err = writer.FinishPart()
 	return part, err
 }

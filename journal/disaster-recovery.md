@@ -65,6 +65,13 @@ That fits 5 s + 35 s / N for a backup, and 5 s + 49 s / N for a restore. The CPU
 Wrong guess: that a resumed backup can simply finish its pass. An operator who stops the writes and runs the command once more would then have
 got the old timestamp, and lost the commits after it. A call now adds passes until one covers the last commit before the call.
 
+## Restore to an instant
+
+`--as-of` merges the passes up to the first complete one at or after the timestamp, and drops the later versions. Later passes would add their erasures, and refuse more.
+
+If a removal between the timestamp and that pass has destroyed a version, the restore is refused. Leaving the erased record out was rejected, for the reason in the first
+table: after `EraseHistory` it would lose a live record. A floor does not say which keys it concerns, so any floor above the timestamp refuses, even if its values were written later.
+
 ## The switch
 
 The read-only state is a fence on all keys with an odd version. Heads already store fences, and splits and merges pass them on, so the format did not change.

@@ -78,6 +78,7 @@ All need the same --job.`,
 		},
 	}
 	addRequiredJobFlag(command)
+	command.Flags().Var((*timestampFlag)(&options.AsOf), "as-of", "restore exactly the state at this timestamp or RFC 3339 time, from a backup with --history")
 	command.Flags().Var((*timestampFlag)(&options.Until), "until", "restore the last backup at or before this timestamp or RFC 3339 time")
 	addReportFlag(command, &printsJSON)
 	return command

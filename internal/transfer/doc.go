@@ -3,5 +3,5 @@
 //
 //   - [Export] scans ranges in parallel, and writes their lines in order between a header and a trailer.
 //   - [Input] provides a stream several times, [Reader] checks the sequence of its lines, and [Batcher] divides its records into transactions.
-//   - [Tasks] and [Stream] divide that work among processes, through a store.
+//   - [Stream] keeps the lines of one part of a backup in a store.
 package transfer

@@ -5,6 +5,9 @@ var backupMutations = []Mutation{
 	{"resumed-backup-omits-later-commits", "admin", "TestBackupHasCommitThatPrecedesDelayedPassStart", []Edit{
 		{"admin/backup.go", `Timestamp >= lastCommit`, `Timestamp >= lastCommit*0`},
 	}},
+	{"restore-as-of-ignores-floors", "admin", "TestRestoreAsOfBesideRemovalsIsExactOrRefused", []Edit{
+		{"admin/restore_as_of.go", `f.minTimestamp <= f.timestamp`, `true`},
+	}},
 	{"import-copies-jobs", "admin", "TestOnlyRestoreOfWholeDatabaseTakesOverJobs", []Edit{
 		{"admin/import_spool.go", `isJobKey(record.Key) || `, ``},
 	}},

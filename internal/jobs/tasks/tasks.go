@@ -1,4 +1,6 @@
-package transfer
+// Package tasks divides the work of a job among processes, through claims and results in a store.
+// It needs no database, no job ID and no finalized upgrade, so backups use it as well as loads and restores.
+package tasks
 
 import (
 	"cmp"
@@ -33,6 +35,8 @@ type Tasks struct {
 	// Prefix starts the names of the claims and results.
 	Prefix string
 	Count  int
+	// ResultVersion, if set, is the envelope version of the results, so that earlier versions refuse them.
+	ResultVersion int
 }
 
 // TaskFunc performs one task, and returns its result.
@@ -62,6 +66,11 @@ func (t Tasks) LoadResult(ctx context.Context, index int, decode func([]byte) er
 		return objectstore.NoETag, &failure.ObjectError{Name: t.getResultName(index), Err: err}
 	}
 	return object.ETag, nil
+}
+
+// StoreResult finishes a task, unless that has a result.
+func (t Tasks) StoreResult(ctx context.Context, index int, result []byte) error {
+	return t.Client.CreateObject(ctx, t.getResultName(index), codec.Envelope{Kind: codec.KindTask, Version: t.ResultVersion}.SealPayload(result))
 }
 
 // ReplaceResult does nothing if another process has replaced the result since it had eTag.
@@ -190,7 +199,7 @@ func (s *scheduler) runTask(ctx context.Context, index int, eTag objectstore.ETa
 	renewal.Go(func() error { return c.renewUntil(ctx, ended) })
 	result, err := s.run(ctx, index)
 	if err == nil {
-		err = s.Client.CreateObject(ctx, s.getResultName(index), sealContent(result))
+		err = s.StoreResult(ctx, index, result)
 	}
 	if close(ended); err == nil {
 		s.finishedCount.Add(1)

@@ -1,4 +1,4 @@
-package transfer_test
+package tasks_test
 
 import (
 	"context"
@@ -14,23 +14,23 @@ import (
 
 	"github.com/nuvola-fleet/ledger/internal/base/background"
 	"github.com/nuvola-fleet/ledger/internal/base/config"
+	"github.com/nuvola-fleet/ledger/internal/jobs/tasks"
 	"github.com/nuvola-fleet/ledger/internal/storeio"
-	"github.com/nuvola-fleet/ledger/internal/transfer"
 	"github.com/nuvola-fleet/ledger/objectstore"
 	"github.com/nuvola-fleet/ledger/objectstore/faultstore"
 	"github.com/nuvola-fleet/ledger/objectstore/memstore"
 )
 
 var (
-	taskCount    = flag.Int("transfer.tasks", 128, "count of tasks in TestProcessesShareTasksEvenly")
-	processCount = flag.Int("transfer.processes", 8, "count of processes in TestProcessesShareTasksEvenly")
+	taskCount    = flag.Int("tasks.count", 128, "count of tasks in TestProcessesShareTasksEvenly")
+	processCount = flag.Int("tasks.processes", 8, "count of processes in TestProcessesShareTasksEvenly")
 )
 
 const parallelism = 4
 
-func runProcess(ctx context.Context, store objectstore.Store, count int, run transfer.TaskFunc) error {
+func runProcess(ctx context.Context, store objectstore.Store, count int, run tasks.TaskFunc) error {
 	return storeio.UseClient(ctx, store, []func(*config.Config){}, func(client *storeio.Client) error {
-		return transfer.Tasks{Client: client, Prefix: "tasks/", Count: count}.RunTasks(ctx, parallelism, run, nil)
+		return tasks.Tasks{Client: client, Prefix: "tasks/", Count: count}.RunTasks(ctx, parallelism, run, nil)
 	})
 }
 
