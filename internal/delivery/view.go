@@ -70,6 +70,9 @@ type Freshness struct {
 	MaxAge time.Duration
 	// NeedsOwner excludes replicas, whose last revision may be older than the owner's.
 	NeedsOwner bool
+	// OwnerMaxAge, if set, also accepts the last revision that the head's owner knows, if a store request has confirmed it
+	// within that time. Such a view has no Sequence, so its reader must validate it.
+	OwnerMaxAge time.Duration
 	// SharesCalls makes a caller wait for a running call to an owner for the same partial view, before it makes its own.
 	SharesCalls bool
 	// SpeculativeSequence, if set, accepts the last view that a wait has received for a key too. The caller compares View.Sequence with it.

@@ -15,6 +15,15 @@ import (
 // Planner has what a transaction needs to choose its requests: recent views, and the costs of reaching their heads.
 type Planner struct{ manager *Manager }
 
+// RelaxForCommit returns freshness for reads that a commit is going to validate. An owner has written the
+// last revision of its head, unless an instance has bypassed it, so a store request would seldom change them.
+func (p Planner) RelaxForCommit(freshness Freshness) Freshness {
+	if p.manager.Peers != nil {
+		freshness.OwnerMaxAge = min(policy.MaxOwnerViewAge, p.manager.Settings.ReclaimDelay) // An erasure waits that long for cached versions to age.
+	}
+	return freshness
+}
+
 // IsWorthRepairing reports whether an attempt with readCount reads in partCount heads, one of which has view,
 // keeps its intents after a stale read. Owners merge partitions, so their count says little about the size of a transaction.
 func (p Planner) IsWorthRepairing(view *View, partCount, readCount int) bool {

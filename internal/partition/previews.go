@@ -81,9 +81,13 @@ func (p Planner) PreviewKey(ctx context.Context, key string, freshness Freshness
 }
 
 // PreviewRange is PreviewKey for those of keys that are in the head of the first.
+// With freshness.OwnerMaxAge, the reply for a single key has its version too.
 func (p Planner) PreviewRange(ctx context.Context, keys keyrange.Range, freshness Freshness) (*View, error) {
 	return p.loadFromOwnerCache(ctx, keys, freshness, func(start string, extent *head.Extent) (*View, error) {
-		return p.manager.Peers.LoadPartialView(ctx, start, Freshness{}, extent)
+		if freshness.OwnerMaxAge != 0 {
+			*extent = head.NewExtent(keys)
+		}
+		return p.manager.Peers.PreviewHead(ctx, start, extent)
 	})
 }
 

@@ -12,6 +12,8 @@ const (
 	OwnerReplyTimeout = Timeout(120 * time.Millisecond)
 	// LoadReportCount is how often a validator reports to the owner between two plans of the slices.
 	LoadReportCount = 12
+	// MaxOwnerViewAge bounds the age of the revisions that the first run of a closure reads from the memory of their owners.
+	MaxOwnerViewAge = time.Second
 	// MaxReplicaViewAge bounds the age of a replica's answer to a read that accepts any revision.
 	MaxReplicaViewAge = 500 * time.Millisecond
 )

@@ -50,6 +50,8 @@ type Session struct {
 	// own is the attempt whose intents the session ignores.
 	own        tree.TransactionID
 	isReadOnly bool
+	// startSequence is set if freshness accepts views from before it.
+	startSequence uint64
 	// includesRecords means that the session returns idempotency records.
 	includesRecords bool
 	snapshot        *Snapshot
@@ -100,7 +102,11 @@ var errStalePin = errors.New("the read needs a later revision of the head")
 
 // NewSession returns a session for a read-write transaction.
 func (r Reader) NewSession(freshness partition.Freshness, own tree.TransactionID) *Session {
-	return &Session{reader: r, freshness: freshness, own: own}
+	s := &Session{reader: r, freshness: freshness, own: own}
+	if freshness.OwnerMaxAge != 0 {
+		s.startSequence = freshness.Sequence
+	}
+	return s
 }
 
 // IsSnapshot reports whether the application has chosen a timestamp for the session.
@@ -272,7 +278,7 @@ func (s *Session) usePinAt(ctx context.Context, getExtent func() head.Extent, re
 			}
 		}
 		s.mutex.Lock()
-		p.isRetired, s.freshness.Sequence = true, max(s.freshness.Sequence, sequence)
+		p.isRetired, s.freshness.Sequence, s.freshness.OwnerMaxAge = true, max(s.freshness.Sequence, sequence), 0
 		s.mutex.Unlock()
 	}
 }
@@ -405,6 +411,16 @@ func (r Reader) groupKeys(ctx context.Context, keys []string) map[string]head.Ke
 	}
 	return batches
 }
+
+// OfferView lets the session read key from view, unless it has a pin for key or view is older than its OwnerMaxAge.
+func (s *Session) OfferView(ctx context.Context, key string, view *partition.View) {
+	if extent := head.NewExtent(keyrange.ForKey(key)); view.IsActive() && time.Since(view.RequestedAt) < s.getFreshness().OwnerMaxAge && canPin(view, extent) {
+		s.addPin(ctx, extent, view)
+	}
+}
+
+// HasUnconfirmedView reports whether the session has read a revision that may have been replaced before its call began.
+func (s *Session) HasUnconfirmedView() bool { return s.HasViewBefore(s.startSequence) }
 
 // RaiseFreshness applies to the heads that the session has not read yet.
 func (s *Session) RaiseFreshness(freshness partition.Freshness) {

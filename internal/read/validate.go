@@ -117,6 +117,9 @@ func (s *Session) runSecondPass(ctx context.Context) error {
 	if len(s.pins) == 0 {
 		return nil
 	}
+	if s.HasUnconfirmedView() {
+		return s.getChecker().checkPins(ctx, s.pins, s.requireAfterReads())
+	}
 	pins, freshness := s.planSecondPass()
 	if s.cut == nil && len(pins) > 0 && s.hasReadOnlyEarlierVersions() {
 		return nil

@@ -12,6 +12,7 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/conflict"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
+	"github.com/nuvola-fleet/ledger/internal/partition"
 	"github.com/nuvola-fleet/ledger/internal/policy"
 	"github.com/nuvola-fleet/ledger/internal/storeio"
 )
@@ -75,15 +76,15 @@ func (a *attempt) waitForPredecessors(ctx context.Context) error {
 }
 
 // previewPart returns p with a view that has the intents on its keys.
-func (c *call) previewPart(ctx context.Context, p part) (_ *part, err error) {
-	p.view, err = c.partitions.Planner.PreviewRange(ctx, p.span, c.freshness)
+func (c *call) previewPart(ctx context.Context, p part, freshness partition.Freshness) (_ *part, err error) {
+	p.view, err = c.partitions.Planner.PreviewRange(ctx, p.span, freshness)
 	return &p, err
 }
 
 func (c *call) previewParts(ctx context.Context, parts []*part) ([]*part, error) {
 	previews := make([]*part, len(parts))
 	return previews, background.RunParallel(ctx, len(parts), func(ctx context.Context, index int) (err error) {
-		previews[index], err = c.previewPart(ctx, *parts[index])
+		previews[index], err = c.previewPart(ctx, *parts[index], c.freshness)
 		return err
 	})
 }
@@ -145,12 +146,13 @@ func (c *call) passOrBackOff(ctx context.Context, blockers []conflict.Blocker) (
 }
 
 // waitForWriters waits for the attempts that are about to write keys, since a read of the old values would fail validation.
-// The call must have no intent. It returns those of keys on which closures are taking turns, unless they are too many for a turn.
-func (c *call) waitForWriters(ctx context.Context, keys []string) (keysWithTurns []string, err error) {
+// The call must have no intent. It returns those of keys on which closures are taking turns, unless they are too many
+// for a turn, and the last preview of the first key.
+func (c *call) waitForWriters(ctx context.Context, keys []string) (keysWithTurns []string, firstView *partition.View, err error) {
 	groups, mayTakeTurn := slices.Collect(slices.Chunk(keys, 1)), len(keys) <= policy.MaxTurnKeyCount
 	if !mayTakeTurn { // That saves calls, but after a split it previews only the first piece.
 		if groups, err = c.partitions.Planner.GroupReadKeys(ctx, keys); err != nil {
-			return nil, err
+			return nil, nil, err
 		}
 	}
 	parts := make([]*part, len(groups))
@@ -162,22 +164,26 @@ func (c *call) waitForWriters(ctx context.Context, keys []string) (keysWithTurns
 		}
 	}
 	if err := c.yieldToWriters(ctx, parts, len(keys)); err != nil || !mayTakeTurn {
-		return nil, err
+		return nil, nil, err
 	}
 	for index, key := range keys {
 		if c.partitions.Turns.HasTurns(parts[index].view, key) {
 			keysWithTurns = append(keysWithTurns, key)
 		}
 	}
-	return keysWithTurns, nil
+	return keysWithTurns, parts[0].view, nil
 }
 
 // yieldToWriters is waitForWriters for the keyCount reads of parts. It replaces those by their last previews.
 func (c *call) yieldToWriters(ctx context.Context, parts []*part, keyCount int) error {
 	for yieldCount := 0; ; {
 		sentAt := time.Now()
+		freshness := c.freshness
+		if keyCount == 1 && c.queue.lastRun.isFirstRun {
+			freshness = c.partitions.Planner.RelaxForCommit(freshness)
+		}
 		err := background.RunParallel(ctx, len(parts), func(ctx context.Context, index int) (err error) {
-			if parts[index], err = c.previewPart(ctx, *parts[index]); err != nil {
+			if parts[index], err = c.previewPart(ctx, *parts[index], freshness); err != nil {
 				return err
 			}
 			// Most intents of wide attempts are committed, since those resolve late. This lookup overlaps the GETs of the other heads.

@@ -193,9 +193,12 @@ func (a *attempt) newTransaction(ctx context.Context) (*Transaction, error) {
 	}
 	freshness := c.freshness
 	freshness.NeedsOwner = c.isLocking // The queue would wait while a replica fetches the nodes that the owner has just written.
+	if c.queue.lastRun == nil {
+		freshness = c.partitions.Planner.RelaxForCommit(freshness)
+	}
 	t := &Transaction{
 		session: c.reader.NewSession(freshness, a.owner.ID), call: c, attemptID: a.owner.ID, writes: map[string][]head.Write{},
-		turn: a.turn, knownReads: known, isSpeculative: a.turn.isGranted(), maySpeculate: c.queue.lastRun == nil,
+		turn: a.turn, knownReads: known, isSpeculative: a.turn.isGranted(), isFirstRun: c.queue.lastRun == nil,
 		hasIntents: c.isLocking || a.repair != nil,
 	}
 	if a.turn.isGranted() {
@@ -220,6 +223,9 @@ func (c *call) runClosure(ctx context.Context, a *attempt, run func(*Transaction
 	err = run(t)
 	t.runDuration = time.Since(startedAt) - t.readDuration
 	if readErr := t.session.GetFailure(); readErr != nil {
+		if t.isFailureUnconfirmed(readErr) {
+			return Commit{}, &retryError{cause: telemetry.RetryStaleRead}
+		}
 		if !errors.Is(err, readErr) {
 			err = readErr
 		}

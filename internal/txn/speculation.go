@@ -2,9 +2,11 @@ package txn
 
 import (
 	"context"
+	"errors"
 	"maps"
 	"slices"
 
+	"github.com/nuvola-fleet/ledger/internal/base/failure"
 	"github.com/nuvola-fleet/ledger/internal/base/telemetry"
 	"github.com/nuvola-fleet/ledger/internal/delivery/turn"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
@@ -14,6 +16,9 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/read"
 )
 
+// The first run of a closure reads the last revisions that the owners of its heads know, without a store request. Its commit validates
+// those reads. It returns any other outcome only after read.Session.ValidateReads has found them current during the call.
+//
 // A run on a contended key is speculative: it reads predicted versions, the results of an earlier run, and revisions
 // that may precede the call.
 //
@@ -164,6 +169,11 @@ func (c *call) checkKnownCondition(t *Transaction) error {
 // mayChangeSoon reports whether other transactions are probably writing the key of entry, which the last run has read.
 func (c *call) mayChangeSoon(entry tree.Entry) bool {
 	return c.queue.staleCounts[entry.Key] > 0 || c.isKeyContended(entry.Key) || c.isRecentRewrite(&entry) || slices.Contains(c.queue.lastRun.keysWithTurns, entry.Key)
+}
+
+// isFailureUnconfirmed reports whether readErr, which has ended t, may be due to a revision from before the call.
+func (t *Transaction) isFailureUnconfirmed(readErr error) bool {
+	return t.session.HasUnconfirmedView() && !errors.Is(classifyError(readErr), failure.ErrRetryable) && !errors.Is(readErr, failure.ErrFenced)
 }
 
 // retryOutcome returns the retry of a run without a commit whose outcome cannot be confirmed.

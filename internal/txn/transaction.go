@@ -54,8 +54,8 @@ type Transaction struct {
 	knownReads    knownReads
 	knownRanges   []rangeResult
 	reusedReads   []head.Read
-	// maySpeculate means that the session may read earlier revisions if the first key is contended.
-	maySpeculate bool
+	// isFirstRun means that the session may read earlier revisions. See speculation.go.
+	isFirstRun bool
 	// readCount counts the distinct keys and the ranges that were read. readEntries has the versions of the first keys.
 	readCount    int
 	readEntries  []tree.Entry
@@ -274,12 +274,14 @@ func (t *Transaction) loadKeys(ctx context.Context, keys []string) ([]tree.Entry
 	if ctx = c.partitions.Planner.AnnounceReads(ctx, len(keys)); t.hasIntents || t.turn.isGranted() {
 		return t.session.GetEntries(ctx, keys...)
 	}
-	keysWithTurns, err := c.waitForWriters(ctx, keys) // The read meets the same error.
-	if t.keysWithTurns = append(t.keysWithTurns, keysWithTurns...); len(keysWithTurns) > 0 && t.maySpeculate && t.session.IsUnused() && len(keys) <= policy.MaxTurnKeyCount {
+	keysWithTurns, view, err := c.waitForWriters(ctx, keys) // The read meets the same error.
+	if t.keysWithTurns = append(t.keysWithTurns, keysWithTurns...); len(keysWithTurns) > 0 && t.isFirstRun && t.session.IsUnused() && len(keys) <= policy.MaxTurnKeyCount {
 		t.startSpeculation()
 	}
 	if err == nil && !t.isSpeculative {
-		t.session.RaiseFreshness(c.freshness)
+		if t.session.RaiseFreshness(c.freshness); len(keys) == 1 {
+			t.session.OfferView(ctx, keys[0], view)
+		}
 	}
 	return t.session.GetEntries(ctx, keys...)
 }

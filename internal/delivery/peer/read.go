@@ -80,6 +80,9 @@ func (p *Endpoint) getFreshness(q *headQuery) delivery.Freshness {
 
 // LoadPartialView returns a partial view of the head that starts at start, or ErrNoOwner.
 func (c *Client) LoadPartialView(ctx context.Context, start string, freshness delivery.Freshness, extent *head.Extent) (*delivery.View, error) {
+	if freshness.OwnerMaxAge != 0 {
+		return c.loadPartialView(ctx, &headQuery{start: start, maxAge: freshness.OwnerMaxAge, extent: *extent, needsOwner: true})
+	}
 	return c.loadPartialView(ctx, &headQuery{start: start, isStrong: freshness.Sequence != 0, maxAge: freshness.MaxAge, extent: *extent, needsOwner: freshness.NeedsOwner, isForWait: freshness.SharesCalls})
 }
 

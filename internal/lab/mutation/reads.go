@@ -9,6 +9,15 @@ const (
 
 // readMutations break the strict serializability of reads, and the order of appends for their consumers.
 var readMutations = []Mutation{
+	{"closure-without-write-returns-state-in-memory", scenarios, "TestOutcomeOfClosureFollowsFromCurrentState", []Edit{
+		{"internal/read/validate.go", `if s.HasUnconfirmedView() {`, `if false {`},
+	}},
+	{"closure-returns-read-error-of-state-in-memory", scenarios, "TestFailedReadOfClosureIsRepeatedOnCurrentState", []Edit{
+		{"internal/txn/run.go", `if t.isFailureUnconfirmed(readErr) {`, `if false {`},
+	}},
+	{"closure-reads-preview-of-any-age", scenarios, "TestClosureReadsNoRevisionThatOwnerHasNotLatelyConfirmed", []Edit{
+		{"internal/read/session.go", `time.Since(view.RequestedAt) < s.getFreshness().OwnerMaxAge`, `0 < s.getFreshness().OwnerMaxAge`},
+	}},
 	{"wide-read-accepts-keys-outside-its-snapshot", scenarios, "TestReadOfHundredsOfBusyPartitionsSeesOneStateAtSnapshot", []Edit{
 		{"internal/read/wide.go", `len(s.present.missing) == 0 {`, `true {`},
 	}},
