@@ -135,11 +135,11 @@ func (w *fleetWorkload) startLoad(ctx context.Context, d *driver) {
 	})
 	if !w.omitsPolls {
 		start(fullPollRate*o.ReadFactor, func(ctx context.Context, d *driver, a arrival, org, channel int) {
-			w.runPointerRead(ctx, d, a.newRead("poll", pollOperation{org, channel, a.random.Float64() < configPollShare}), org, channel)
+			w.runPointerRead(ctx, d, a.newRead("poll", pollOperation{org, channel, a.random.Float64() < configPollShare, o.MaxStaleness}), org, channel, o.MaxStaleness)
 		})
 	}
 	start(fullLookupRate*o.ReadFactor, func(ctx context.Context, d *driver, a arrival, org, channel int) {
-		w.runPointerRead(ctx, d, a.newRead("lookup", lookupOperation{org, a.random.IntN(dataset.IdentityCount), channel}), org, channel)
+		w.runPointerRead(ctx, d, a.newRead("lookup", lookupOperation{org, a.random.IntN(dataset.IdentityCount), channel}), org, channel, 0)
 	})
 	start(fullListRate*o.ReadFactor, w.runList)
 	start(fullHistoryRate*o.ReadFactor, w.runHistory)
@@ -203,16 +203,19 @@ func (w *fleetWorkload) runPublish(ctx context.Context, d *driver, a arrival, pu
 		return
 	}
 	org.pointers[publish.Channel].raiseTo(response.CommitTimestamp)
-	org.commits.addCommit(acknowledgedCommit{response.CommitTimestamp, publish.Channel})
+	org.commits.addCommit(acknowledgedCommit{timestamp: response.CommitTimestamp, channel: publish.Channel, acknowledgedAt: time.Now()})
 	if err := checkFreshness(response.ReadTimestamp, minimum); err != nil {
 		d.recorder.RecordViolation("publish %s, key %q: %v", publish.ID, publish.ReadKey, err)
 	}
 }
 
 // runPointerRead executes a call that reads the pointer of a channel.
-func (w *fleetWorkload) runPointerRead(ctx context.Context, d *driver, c call, org, channel int) {
+func (w *fleetWorkload) runPointerRead(ctx context.Context, d *driver, c call, org, channel int, maxStaleness time.Duration) {
 	known := &w.orgs[org].pointers[channel]
 	minimum := known.Load()
+	if maxStaleness > 0 {
+		minimum = w.orgs[org].commits.getLastTimestamp(channel, time.Now().Add(-maxStaleness))
+	}
 	response := d.executeCall(ctx, c)
 	if response.ErrorClass != "" {
 		return

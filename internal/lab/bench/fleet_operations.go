@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"math"
+	"time"
 
 	"github.com/nuvola-fleet/ledger"
 	"github.com/nuvola-fleet/ledger/internal/lab/bench/dataset"
@@ -69,12 +70,13 @@ func (s *server) checkPointer(pointer ledger.Entry, org, channel int, response *
 type pollOperation struct {
 	Org, Channel int
 	NeedsConfig  bool
+	MaxStaleness time.Duration
 }
 
 func (o pollOperation) executeOperation(ctx context.Context, s *server, response *Response) error {
 	pointerKey := dataset.GetPointerKey(o.Org, o.Channel)
 	if !o.NeedsConfig {
-		pointer, err := s.data.SelectReads(s.db, pointerKey).GetEntry(ctx, pointerKey)
+		pointer, err := s.data.SelectReads(s.db, pointerKey).GetEntry(ctx, pointerKey, ledger.WithMaxStaleness(o.MaxStaleness))
 		if ignoreNotFound(err) != nil {
 			return err
 		}
@@ -96,7 +98,7 @@ func (o pollOperation) executeOperation(ctx context.Context, s *server, response
 			return newWrongAnswerError("config %q has timestamp %d, and its pointer has %d", config.Key, config.Timestamp, pointer.Timestamp)
 		}
 		return markWrongAnswer(s.data.CheckValue(config.Key, config.Value, dataset.ConfigSize))
-	})
+	}, ledger.WithMaxStaleness(o.MaxStaleness))
 }
 
 // lookupOperation reads an index entry, then its record and a pointer of its org.

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 )
 
 // recentCommitCount is the number of acknowledged commits that a commitLog keeps.
@@ -31,8 +32,9 @@ func checkFreshness(timestamp, minimum uint64) error {
 
 // acknowledgedCommit is a commit that appended an event and set a pointer.
 type acknowledgedCommit struct {
-	timestamp uint64
-	channel   int
+	timestamp      uint64
+	channel        int
+	acknowledgedAt time.Time
 }
 
 // commitLog holds the most recently acknowledged commits of one org.
@@ -52,6 +54,16 @@ func (l *commitLog) getCommits() []acknowledgedCommit {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	return l.commits
+}
+
+// getLastTimestamp returns that of the last remembered commit of channel that was acknowledged before end, or 0.
+func (l *commitLog) getLastTimestamp(channel int, end time.Time) (timestamp uint64) {
+	for _, commit := range l.getCommits() {
+		if commit.channel == channel && commit.acknowledgedAt.Before(end) {
+			timestamp = max(timestamp, commit.timestamp)
+		}
+	}
+	return timestamp
 }
 
 // allChannels selects the commits of every channel in checkCompleteness.

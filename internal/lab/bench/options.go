@@ -60,6 +60,7 @@ type Options struct {
 	ConnectAt         time.Duration
 
 	UsesPeers                   bool
+	MaxStaleness                time.Duration
 	StoreOnlyPercent            int64
 	PeerHost                    string
 	StatusPlacement, Profile    string
@@ -109,6 +110,7 @@ func (o *Options) RegisterFlags(flags *pflag.FlagSet) {
 	flags.IntVar(&o.InstanceCount, "instances", o.InstanceCount, "number of instances on all machines (default: depends on the workload)")
 	flags.IntVar(&o.TopOrgCount, "top-orgs", o.TopOrgCount, "keep only this many of the busiest orgs of a fleet workload, at unchanged rates (default: all)")
 	flags.StringVar(&o.API, "api", o.API, "`API` of fleet, publish-checked and hot-closure: raw keys, or table with unique indexes and idempotency keys")
+	flags.DurationVar(&o.MaxStaleness, "max-staleness", o.MaxStaleness, "give the polls of a fleet workload WithMaxStaleness of this duration")
 	flags.BoolVar(&o.IsEmpty, "empty", o.IsEmpty, "load nothing and start with one partition")
 	flags.StringVar(&o.DatasetName, "dataset", o.DatasetName, "use the dataset of this `NAME` in --store, and load it only if it is missing")
 
@@ -160,6 +162,7 @@ func (o *Options) validateFields() error {
 		{o.API == apiRaw || o.API == apiTable, "--api must be raw or table"},
 		{o.API != apiTable || o.Workload == "fleet" || o.Workload == "publish-checked" || o.Workload == "hot-closure", "--api table requires the workload fleet, publish-checked or hot-closure"},
 		{o.API != apiTable || o.StatusPlacement != statusDedicated, "--api table requires --status colocated"},
+		{o.MaxStaleness >= 0, "--max-staleness must not be negative"},
 		{o.StoreOnlyPercent == 0 || o.UsesPeers && isInRange(float64(o.StoreOnlyPercent), 0, 100), "--store-only must be from 0 to 100, and requires --peers"},
 		{o.FeedConsumerCount > 0 || o.FeedConsumerCount == 0 && !o.IsFeedOrdered, "--feed-consumers must be at least 1"},
 		{o.FeedConsumerCount == 0 || o.API == apiRaw && slices.Contains([]string{"fleet", "publish-checked", "watch"}, o.Workload),
