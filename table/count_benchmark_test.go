@@ -79,7 +79,7 @@ func BenchmarkContendedTotals(b *testing.B) {
 			for number := range aggregateCount {
 				table.DeclareCount[string](agents, fmt.Sprint("count-", number), table.OnKeyField("Org"))
 			}
-			load := table.NewBulkLoad(table.BulkLoadOptions{}, agents)
+			load := table.NewBulkLoad(table.BulkLoadOptions{JobID: "load"}, agents)
 			defer load.Close()
 			requireSuccess(b, load.CreateDatabase(b.Context(), database.GetStore()))
 			peers, latencies := database.OpenPeers(peerCount), make([]time.Duration, b.N)
