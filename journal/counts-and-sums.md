@@ -16,3 +16,43 @@ Builds, fences, drops, erasures, backups and retention already handle index IDs 
 | `CountRange` | A scan of keys | Counts in tree pointers. They would change the node format, and be wrong for buffered deletions, intents and earlier times |
 
 A record of a dropping index has no manifest section. For a total that was wrong: a writer that had not seen the drop counted the record again, before the readers were fenced. `has_readers` keeps the section.
+
+## Stripes
+
+Any count of Commits can add to one key in one PUT, but only in the status object. Elsewhere an add is an intent, which blocks the next one.
+With two counts in different partitions, one of them is always elsewhere. A value therefore has several subtotals. A transaction picks the stripe by the hash of its first key, and the manifest records it.
+
+`BenchmarkContendedTotals` has 64 writers on 4 peers, which all add to one total of each count. The store has the standard profile. The machine had 32 cores and a load of 75 to 130.
+The cells are commits/s and the p99 in seconds. Without a count, the writers made 460 to 770 commits/s in one partition.
+
+| Stripes | Runs | 1 count | 2 counts | 3 counts |
+| --- | --- | --- | --- | --- |
+| 1 | 2 | 274 to 284; 0.3 | Calls time out at 30 s | 5; 18 to 19 |
+| 16 | 3 | 267 to 337; 0.2 to 0.4 | 46 to 60; 5.7 to 11 | 56 to 61; 4.4 to 5.8 |
+| 64 | 4 | 289 to 319; 0.3 | 80 to 95; 3.3 to 4.6 | 95 to 106; 2.3 to 2.6 |
+| 256 | 1 | 336; 0.3 | 159; 1.6 | 163; 1.4 |
+| 1,024, chosen | 1 | 310; 0.3 | 211; 1.0 | 207; 0.9 |
+
+A value has at most one stripe per record. A warm read takes 44 µs of CPU time with one stripe, 58 µs with 64 records, and 280 µs with all stripes (`BenchmarkTotalRead`).
+
+**Wrong guesses.** 64 stripes seemed ample for 64 writers, and were not. The tail looked like deadlocks between attempts with different status objects, but always choosing
+the first partition with a subtotal gave 111, 148 and 209 commits/s for two counts at 64, 256 and 1,024 stripes. That change was dropped.
+
+**What remains.** Two hot counts still cost a third of the throughput of one. Intents that hold a delta would end that, and need a new path in the commit protocol.
+
+## Timings
+
+`BenchmarkCount` times one call of a new instance that has loaded the catalog, on one tenant. These are three runs under the standard profile, at a load of 60 to 104.
+The GETs include that instance's prefetches. The runs had 64 stripes.
+
+| Call | 200 records | 200,000 records |
+| --- | --- | --- |
+| `ScanRecords` of an index, for comparison | 41 to 80 ms | 35 to 37 s, 1,500 GETs |
+| `CountRange` of the index | 31 ms | 224 to 279 ms, 275 GETs |
+| `CountRange` of the table | 46 ms | 285 to 365 ms, 1,320 GETs |
+| `LoadTotal` | 52 to 57 ms | 41 to 52 ms |
+| A put that changes the total | 62 to 66 ms | 95 to 133 ms |
+| `BuildIndex` of a count | 1.3 s | 13 to 16 s, 5,050 PUTs |
+| `VerifyIndexes` of the count and an index with two entries per record | 144 to 184 ms | 108 to 110 s in two runs, 10,240 GETs |
+
+The verification and the scan use a quarter of a core, so they mostly wait for the store. That is the largest gap, and it is open.

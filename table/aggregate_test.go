@@ -138,16 +138,25 @@ func TestTotalsFollowEveryWrite(t *testing.T) {
 }
 
 func TestTotalsAreListedInPages(t *testing.T) {
-	const valueCount = 5
-	db, numbers := ledgertest.OpenDatabase(t), table.NewTable[int, int]("numbers")
+	const valueCount, recordCount = 12, 3000 // Each value gets most stripes, so a page of subtotals ends inside one.
+	numbers, store := table.NewTable[int, int]("numbers"), memstore.NewStore()
 	all, byValue := table.DeclareCount[struct{}](numbers, "all"), table.DeclareCount[int](numbers, "value", table.OnField(""))
-	for key := range 200 * valueCount { // Each value gets most stripes.
-		requireResult(commitWrites(t, db, func(tx *ledger.Tx) { numbers.InsertRecord(tx, key, key%valueCount) }))(t)
+	load := table.NewBulkLoad(table.BulkLoadOptions{JobID: "load"}, numbers)
+	defer load.Close()
+	for key := range recordCount * valueCount {
+		requireSuccess(t, numbers.StageRecord(load, key, key%valueCount))
 	}
-	if count := requireResult(all.LoadTotal(t.Context(), db, struct{}{}))(t); count != 200*valueCount {
-		t.Errorf("count=%d, expected %d", count, 200*valueCount)
+	requireSuccess(t, load.CreateDatabase(t.Context(), store))
+	db := requireResult(ledger.OpenDatabase(t.Context(), store))(t)
+	defer db.Close(t.Context())
+	if count := requireResult(all.LoadTotal(t.Context(), db, struct{}{}))(t); count != recordCount*valueCount {
+		t.Errorf("count=%d, expected %d", count, recordCount*valueCount)
 	}
-	for isReverse, expected := range map[bool]string{false: "1:200 2:200 3:200 ", true: "3:200 2:200 1:200 "} {
+	totals := requireResult(byValue.LoadTotals(t.Context(), db, table.Query{}))(t)
+	if len(totals) != valueCount || slices.ContainsFunc(totals, func(total table.Total[int]) bool { return total.Amount != recordCount }) {
+		t.Errorf("totals=%v, expected %d of %d each", totals, valueCount, recordCount)
+	}
+	for isReverse, expected := range map[bool]string{false: "1:3000 2:3000 3:3000 ", true: "3:3000 2:3000 1:3000 "} {
 		query, listed := table.Query{Start: tuple.Tuple{1}, End: tuple.Tuple{4}, Reverse: isReverse, Limit: 1}, &strings.Builder{}
 		for range valueCount {
 			for _, total := range requireResult(byValue.LoadTotals(t.Context(), db, query))(t) {

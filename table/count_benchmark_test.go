@@ -108,3 +108,23 @@ func BenchmarkContendedTotals(b *testing.B) {
 		})
 	}
 }
+
+// BenchmarkTotalRead measures the CPU time of a read, for a value with as many stripes as its records can have.
+func BenchmarkTotalRead(b *testing.B) {
+	for _, recordCount := range []int{1, 64, 200_000} {
+		b.Run(fmt.Sprint(recordCount), func(b *testing.B) {
+			database, numbers := ledgertest.NewDatabase(b), table.NewTable[int, int]("numbers")
+			all := table.DeclareCount[struct{}](numbers, "all")
+			load := table.NewBulkLoad(table.BulkLoadOptions{JobID: "load"}, numbers)
+			defer load.Close()
+			for key := range recordCount {
+				requireSuccess(b, numbers.StageRecord(load, key, 0))
+			}
+			requireSuccess(b, load.CreateDatabase(b.Context(), database.GetStore()))
+			db := database.OpenInstance().DB
+			for b.Loop() {
+				requireResult(all.LoadTotal(b.Context(), db, struct{}{}))(b)
+			}
+		})
+	}
+}

@@ -33,7 +33,7 @@ import (
 
 // StripeCount is the most subtotals of one value. Two transactions that add to one key outside
 // their status object wait for each other, so each prefers a stripe of its own. See journal/counts-and-sums.md.
-const StripeCount = 64
+const StripeCount = 1024
 
 // Aggregate is the part of an IndexDeclaration that makes it a count or a sum.
 type Aggregate struct {
@@ -140,13 +140,14 @@ func (x *BoundIndex) GetSubtotalValue(key string) string {
 	return value
 }
 
-// ParseSubtotal returns the amount of a stored subtotal of x.
-func (x *BoundIndex) ParseSubtotal(stored tree.Entry) (*big.Int, error) {
-	amount, isValid := new(big.Int).SetString(stored.Value, 10)
-	if !isValid {
-		return nil, fmt.Errorf("%w: the total of %v in %v is not a decimal integer", ledger.ErrCorrupt, DescribeKey(x.GetSubtotalValue(stored.Key)), x.IndexDeclaration)
+// ParseSubtotal sets amount to a stored subtotal of x.
+func (x *BoundIndex) ParseSubtotal(stored tree.Entry, amount *big.Int) error {
+	if number, err := strconv.ParseInt(stored.Value, 10, 64); err == nil { // SetString allocates.
+		amount.SetInt64(number)
+	} else if _, isValid := amount.SetString(stored.Value, 10); !isValid {
+		return fmt.Errorf("%w: the total of %v in %v is not a decimal integer", ledger.ErrCorrupt, DescribeKey(x.GetSubtotalValue(stored.Key)), x.IndexDeclaration)
 	}
-	return amount, nil
+	return nil
 }
 
 // Subtotals has amounts by key.

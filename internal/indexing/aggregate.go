@@ -10,7 +10,7 @@ import (
 )
 
 // maxSubtotalPageSize bounds one read of subtotals.
-const maxSubtotalPageSize = 128 * catalog.StripeCount
+const maxSubtotalPageSize = 8 * catalog.StripeCount
 
 // Total is the count or sum of the records with one encoded value.
 type Total struct {
@@ -33,18 +33,18 @@ func (s *RunState) ReadTotals(aggregate *catalog.BoundIndex, scan read.Scan) (to
 	if err != nil {
 		return nil, err
 	}
+	var subtotal big.Int
 	for rest := scan.SelectPart(scan.Keys, min((scan.Limit+1)*catalog.StripeCount, maxSubtotalPageSize)); ; {
 		page, err := s.Source.GetRange(s.Context, rest)
 		if err != nil {
 			return nil, err
 		}
 		for _, stored := range page {
-			subtotal, err := aggregate.ParseSubtotal(stored)
-			if err != nil {
+			if err := aggregate.ParseSubtotal(stored, &subtotal); err != nil {
 				return nil, err
 			}
 			amount := amounts.GetAmount(aggregate.GetSubtotalValue(stored.Key))
-			amount.Add(amount, subtotal)
+			amount.Add(amount, &subtotal)
 		}
 		values, isLastPage := slices.Sorted(maps.Keys(amounts)), len(page) < rest.Limit
 		if scan.Reverse {

@@ -2,7 +2,6 @@ package schema
 
 import (
 	"context"
-	"math/big"
 	"reflect"
 
 	"github.com/nuvola-fleet/ledger/internal/catalog"
@@ -70,11 +69,11 @@ func (c *aggregateCheck) compareSubtotals(ctx context.Context) error {
 	err := c.aggregate.VisitPages(ctx, c.Engine, c.snapshot, read.Scan{Keys: c.aggregate.GetAllKeys()}, func(page []tree.Entry) (bool, error) {
 		negated := catalog.Subtotals{}
 		for _, stored := range page {
-			amount, err := c.aggregate.ParseSubtotal(stored)
-			if err != nil {
+			amount := negated.GetAmount(stored.Key)
+			if err := c.aggregate.ParseSubtotal(stored, amount); err != nil {
 				return false, err
 			}
-			negated[stored.Key] = new(big.Int).Neg(amount)
+			amount.Neg(amount)
 		}
 		c.Report.EntryCount += uint64(len(page))
 		return true, c.differences.AddRun(negated.ListEntries())
