@@ -435,3 +435,18 @@ func TestChangedAggregateDefinitionIsRefused(t *testing.T) {
 		}()
 	}
 }
+
+func TestTotalsFollowRangeDeletions(t *testing.T) {
+	runDeployment(t, 2, func(t *testing.T, d deployment) {
+		s, db := newCountedSchema(), d.openDatabase()
+		s.insertAgents(t, db, 20, 2)
+		requireResult(db.RunTransaction(t.Context(), func(tx *ledger.Tx) error {
+			s.agents.DeleteRange(tx, table.Query{Prefix: tuple.Tuple{getOrg(0)}})
+			s.agents.PutRecord(tx, agentKey{getOrg(0), 2}, agent{Region: "us", Revision: 1})
+			return s.compareTotals(tx)
+		}))(t)
+		s.requireTotals(t, db, getOrg(0), 1)
+		requireSuccess(t, s.agents.DeleteRangeInBatches(t.Context(), db, table.Query{Prefix: tuple.Tuple{getOrg(1)}}))
+		s.requireTotals(t, db, getOrg(1), 0)
+	})
+}
