@@ -138,7 +138,7 @@ var modelMutations = []Mutation{
 		acceptSecondPrewrite,
 	}},
 	{"continue-one-get-read-at-clock", scenarios, "TestReadTransactionStaysConsistentAcrossReclaimedNode", []Edit{
-		{"internal/read/session.go", `p.isRetired, s.freshness.Sequence = true,`, `p.reads = nil; p.isRetired, s.freshness.Sequence = true,`},
+		{"internal/read/session.go", `p.isRetired, s.freshness.Sequence,`, `p.reads = nil; p.isRetired, s.freshness.Sequence,`},
 	}},
 	{"open-snapshot-without-tree", scenarios, "TestWideListingHasExactlyTheEarlierCommits", []Edit{
 		{"internal/read/snapshot.go", `return slices.Max(append(timestamps, segment.View.MaxCommitTimestamp))`, `for _, entry := range segment.View.Live { timestamps = append(timestamps, entry.Timestamp) }; return slices.Max(append(timestamps, 0))`},
