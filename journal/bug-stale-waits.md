@@ -31,6 +31,15 @@ of 110 to 160, and the median instance used 0.2 to 0.4 cores. That share varied 
 
 One run of the independent client test in peer mode, with 15 faults, had no stale wait among 4,946. The cause of its two earlier ones is not established.
 
+Version 0.5, with the first command and `--instance-memory 0`: a third of the instances is throttled, cut off from peers, killed, frozen and cut off from the store, for 5 s each, and 30 s without a fault follow.
+The machine's load was 70 to 110. No change was aimed at these runs, so the earlier failures may have come from the higher load of the machine.
+
+| Agents per instance | Stale agents | `notify` p99 in the last 30 s, ms |
+| --- | --- | --- |
+| 10,000, seeds 1 to 3 | 0; 0; 0 | 397; 632; 2,259 |
+| 20,000 | 0 | 2,591 |
+| 25,000 | 0 | 883 |
+
 ## Bursts of waits that read ranges or several keys
 
 **Cause.** A step keeps one of the instance's 32 slots until its reply, and the owner confirms each read with a GET. Only the first read of a single key was batched and deferred.

@@ -163,3 +163,18 @@ func TestErasureLeavesNoStartKeyAsBoundOfTrimmedFloor(t *testing.T) {
 		d.requireSecretCount(0)
 	})
 }
+
+// The other instance reads no merged head, so only the directory page can tell it of the erasure.
+func TestSplitElsewherePublishesNoErasedStartKey(t *testing.T) {
+	runInDatabase(t, func(t *testing.T, d *database) {
+		d.putDividedUser("user/secret@test")
+		d.putDividedUser("zone/1")
+		time.Sleep(time.Minute)
+		other := d.openInstance().DB
+		d.requireError(getError(other.GetRange(t.Context(), ledger.Query{})), nil)
+		d.requireError(eraseUsers(t.Context(), d.db), nil)
+		d.splitWithSalt(other, keyrange.UserNamespace+"zone/2")
+		time.Sleep(time.Minute)
+		d.requireSecretCount(0)
+	})
+}

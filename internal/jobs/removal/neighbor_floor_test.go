@@ -92,6 +92,7 @@ func TestPassAfterMergeKeepsFeedOfUntrimmedKeys(t *testing.T) {
 		d.mergeAt("jobs/m")
 		time.Sleep(45 * time.Minute)
 		d.requireError(d.followIdleKeys(checkpoint), nil)
+		d.requireError(d.followIdleKeys(position), ledger.ErrHistoryUnavailable) // It is older than HistoryAge: see docs/limits.md.
 		_, err := d.db.GetValue(t.Context(), "jobs/n", ledger.AsOf(position))
 		d.requireError(err, ledger.ErrHistoryUnavailable)
 	})

@@ -233,6 +233,13 @@ func TestResumedImportKeepsErasureWhoseFloorIsJoined(t *testing.T) {
 		if stored := d.exportParent("acme", table.ExportOptions{}); metadata.ReplaceAllString(stored, "") != metadata.ReplaceAllString(export, "") {
 			t.Errorf("export:\n%s\nexpected the records of:\n%s", stored, export)
 		}
+		listAfterEventOf := func(origin *database) error {
+			listed, err := logs.LoadRange(t.Context(), origin.db, table.Query{})
+			d.requireError(err, nil)
+			return getError(logs.LoadRange(t.Context(), d.db, table.Query{After: listed[0].Position}))
+		}
+		d.requireError(listAfterEventOf(source), ledger.ErrHistoryUnavailable) // docs/limits.md states this limit.
+		d.requireError(listAfterEventOf(d), nil)
 	})
 }
 

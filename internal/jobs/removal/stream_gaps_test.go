@@ -122,3 +122,16 @@ func TestExportWithoutExpiriesRefusesPositionsAfterReturnedEvent(t *testing.T) {
 		moved.overwriteParent(completeExport).requireRefusedPositions(all, 0)
 	})
 }
+
+// docs/limits.md states this limit.
+func TestMoveRefusesPositionOfDeletedEvent(t *testing.T) {
+	runInDatabase(t, func(t *testing.T, d *database) {
+		d.appendNumberedEvents("acme", 1, 3)
+		all, err := events.LoadRange(t.Context(), d.db, table.Query{})
+		d.requireError(err, nil)
+		d.requireError(events.EraseEvents(t.Context(), d.db, []table.Position{all[1].Position}, jobtest.WithNewID()), nil)
+		d.requireRefusedPositions(all, 0)
+		moved := importIntoNewDatabase(t, d.exportParent("acme", table.ExportOptions{}))
+		moved.requireRefusedPositions([]table.Record[string, string]{all[1], all[0], all[2]}, 1)
+	})
+}

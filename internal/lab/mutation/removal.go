@@ -240,7 +240,7 @@ var removalMutations = []Mutation{
 	{"restore-keeps-erased-start-keys", removalTests, "TestRestoreReturnsNoErasedStartKey", []Edit{
 		{"admin/backup_plan.go", `p.Parts[index].StartsPartition = false`, ``},
 	}},
-	{"instance-publishes-erased-start-key", removalTests, "TestErasureRemovesStartKeysOfRandomLayouts", []Edit{
+	{"instance-publishes-erased-start-key", removalTests, "TestSplitElsewherePublishesNoErasedStartKey", []Edit{
 		{"internal/partition/directory/erase.go", `stored.revision < owner.stored.revision`, `true`},
 	}},
 	{"merge-drops-range-deletions", "internal/lab/sim", "TestRemovals", []Edit{

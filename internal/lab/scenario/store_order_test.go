@@ -125,3 +125,12 @@ func TestAsOfWallTimeHasShortCallBesideWrongStoreClock(t *testing.T) {
 		c.operator.requireSnapshotAt(ledger.Timestamp(time.Now().UnixMicro()), "c=1")
 	})
 }
+
+// docs/limits.md states this limit.
+func TestStoreOnlyCommitsAreReversedAtClockOffsetWithoutStoredBound(t *testing.T) {
+	runScenario(t, threePartitions, func(c *cluster) {
+		feedCount, asOfCount := c.countMaxClaims(c.openInstance(withClockOffset(150*time.Millisecond)), c.openInstance())
+		requireEqual(c.t, "claims in the ordered feed", feedCount, 2)
+		requireEqual(c.t, "claims in AsOf", asOfCount, 2)
+	})
+}
