@@ -35,8 +35,6 @@ type State struct {
 	environment Environment
 
 	lag, handlerMemory, replyMemory atomic.Int64
-	// lowestMedian is a copy of store.minMedian that needs no lock.
-	lowestMedian atomic.Int64
 	// sampleDueAt is relative to the origin of the signals, and 0 between samples.
 	sampleDueAt atomic.Int64
 	// refusal is raised when this instance refuses work, and peerRefusal when a peer refuses it a call.

@@ -77,7 +77,6 @@ func (s *State) RecordStoreLatency(median, tail time.Duration) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.store.addLatency(median, tail, s.limit.isActive())
-	s.lowestMedian.Store(int64(s.store.minMedian))
 }
 
 // RecordStoreAnswer counts an answered operation. The caller leaves out an object that is congested

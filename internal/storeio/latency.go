@@ -8,13 +8,13 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/nuvola-fleet/ledger/internal/overload"
 	"github.com/nuvola-fleet/ledger/internal/policy"
 )
 
 const (
-	sampleWindow     = 128
-	initialQuantile  = policy.ReferenceRoundTrip
-	recentMedianStep = 1.1
+	sampleWindow    = 128
+	initialQuantile = policy.ReferenceRoundTrip
 )
 
 // latencyTracker estimates the 97th percentile of a request type's latency, from its latest samples.
@@ -22,8 +22,6 @@ type latencyTracker struct {
 	// quantile is 0 at first, and then a guess until the first estimate.
 	quantile atomic.Int64
 	median   atomic.Int64
-	// recentMedian moves toward each sample by at most recentMedianStep, so it follows a change within about 16 samples.
-	recentMedian atomic.Int64
 	// estimatedAt is nil until the first estimate.
 	estimatedAt atomic.Pointer[time.Time]
 
@@ -31,6 +29,7 @@ type latencyTracker struct {
 	samples     [sampleWindow]time.Duration
 	sampledAt   [sampleWindow]time.Time
 	sampleCount int
+	trend       overload.LatencyTrend
 }
 
 func (t *latencyTracker) getQuantile() time.Duration {
@@ -50,8 +49,7 @@ func (t *latencyTracker) addSample(latency time.Duration) (isRenewed bool) {
 	defer t.mutex.Unlock()
 	t.samples[t.sampleCount%sampleWindow], t.sampledAt[t.sampleCount%sampleWindow] = latency, time.Now()
 	t.sampleCount++
-	recent := float64(cmp.Or(t.recentMedian.Load(), int64(latency)))
-	t.recentMedian.Store(int64(min(max(float64(latency), recent/recentMedianStep), recent*recentMedianStep+1)))
+	t.trend.AddSample(latency)
 	if t.sampleCount >= policy.MinGuessSampleCount && t.sampleCount < policy.EstimateInterval {
 		median := slices.Sorted(slices.Values(t.samples[:t.sampleCount]))[t.sampleCount/2]
 		t.quantile.Store(int64(policy.GuessRoundTrip(median)))

@@ -14,10 +14,8 @@ import (
 // IsCongested reports whether the store keeps refusing requests for name, or leaving them unanswered.
 func (c *Client) IsCongested(name string) bool { return c.Overload.Objects.GetInterval(name) > 0 }
 
-// GetSpareShare is overload.State.GetSpareShare for the latest GETs.
-func (c *Client) GetSpareShare() float64 {
-	return c.Overload.GetSpareShare(time.Duration(c.getLatency.recentMedian.Load()))
-}
+// GetSpareShare returns the part of its usual overlapping GETs that the instance sends.
+func (c *Client) GetSpareShare() float64 { return c.getLatency.trend.GetSpareShare() }
 
 // maySpeculate reports whether a request for name that only saves time is worth its load.
 func (c *Client) maySpeculate(name string) bool {
