@@ -19,8 +19,6 @@ import (
 type reader struct {
 	*Service
 	address Address
-	// isGroup means that a combiner reads the slots, back to back.
-	isGroup bool
 	// server answers the calls. It is nil unless ServeCalls is running.
 	server *server
 	// revision is the last one that was passed to PollSlots.
@@ -118,8 +116,6 @@ func (r *reader) pollSlot(ctx context.Context, index uint64) {
 			switch isNamed = ctx.Err() == nil && time.Now().Before(r.pollUntil[index]); {
 			case !isNamed:
 				r.pollUntil[index], r.polledCount = time.Time{}, r.polledCount-1
-			case r.isGroup:
-				pause = r.store.GetDelay(policy.PollInterval) - time.Since(startedAt)
 			case r.server != nil:
 				pause = r.Settings.AddJitter(r.getPollInterval())
 			case time.Since(r.receivedAt) < r.store.GetDelay(policy.SlotMemory):

@@ -8,7 +8,6 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/base/background"
 	"github.com/nuvola-fleet/ledger/internal/base/telemetry"
 	"github.com/nuvola-fleet/ledger/internal/format/codec"
-	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/overload"
 	"github.com/nuvola-fleet/ledger/internal/policy"
 	"github.com/nuvola-fleet/ledger/internal/storeio"
@@ -27,9 +26,6 @@ func (g *group) watchLease(ctx context.Context) {
 			if current.ETag != g.leaseETag || g.leaseSeenAt.IsZero() {
 				g.leaseETag, g.leaseSeenAt = current.ETag, time.Now()
 				g.updateState(func() { g.combinerLag, g.lagReadAt = lease.getLag(), time.Now() })
-				if len(lease.entries) > 0 {
-					g.updateState(func() { g.slotCount = lease.entries[0].serial })
-				}
 			}
 			if isVacant = isVacant && lease.owner == 0; isVacant {
 				g.updateState(func() { g.vacantAt = time.Now() })
@@ -105,12 +101,8 @@ func (g *group) takeOver(ctx context.Context, eTag objectstore.ETag) error {
 func (g *group) swapLease(ctx context.Context, eTag objectstore.ETag, owner uint64) (objectstore.ETag, bool, error) {
 	ctx, cancel := context.WithTimeout(ctx, g.store.GetDelay(policy.CombinerRequestTimeout))
 	defer cancel()
-	var entries []entry
-	if combinesThroughMailbox {
-		g.updateState(func() { entries = []entry{{g.slotCount, &head.Request{}}} })
-	}
 	current, isOwn, err := g.store.SwapObject(ctx, storeio.Swap{
-		Name: g.names.GetLeaseName(g.number), Body: encodeContent(g.store, codec.KindLease, owner, entries), ExpectedETag: eTag,
+		Name: g.names.GetLeaseName(g.number), Body: encodeContent(g.store, codec.KindLease, owner, nil), ExpectedETag: eTag,
 		IsShared: g.getCombinerState(g.number) == combinerIsSelf,
 	})
 	return current.ETag, isOwn, err

@@ -40,8 +40,6 @@ type outbox struct {
 	hasLostSlot bool
 	// hasSlot is a copy of name != "" for the other goroutines.
 	hasSlot bool
-	// slot replaces name with combinesThroughMailbox.
-	slot *mailbox.Slot
 }
 
 // Posting is a request in an outbox.
@@ -58,7 +56,6 @@ type Posting struct {
 	repostCount, raceCount int
 	// storedCount counts the PUTs with the request that have been applied, or may be. Service.mutex guards it and err.
 	storedCount int
-	isInMailbox bool
 	err         error
 }
 
@@ -126,7 +123,7 @@ func (g *group) writeOutbox(ctx context.Context) {
 		cancel()
 		g.updateState(func() {
 			isDone = err != nil || !g.outbox.isDirty
-			g.outbox.isWriting, g.outbox.hasSlot = !isDone, g.outbox.name != "" || g.outbox.slot != nil
+			g.outbox.isWriting, g.outbox.hasSlot = !isDone, g.outbox.name != ""
 		})
 	}
 }
@@ -147,9 +144,6 @@ func (s *Service) prioritizeObject(name string) (unmark func()) {
 }
 
 func (g *group) writeOutboxOnce(ctx context.Context) error {
-	if combinesThroughMailbox {
-		return g.addToMailbox(ctx)
-	}
 	box := &g.outbox
 	isNew := box.name == ""
 	if isNew {

@@ -65,10 +65,6 @@ func newRole(g *group) *role {
 
 // pollOutboxes pipelines LISTs until roleContext ends. Reads that have begun go on under ctx.
 func (r *role) pollOutboxes(roleContext, ctx context.Context) {
-	if combinesThroughMailbox {
-		r.pollMailbox(roleContext)
-		return
-	}
 	for {
 		r.updateState(func() {
 			if r.listCount < policy.MaxListCount {

@@ -68,8 +68,6 @@ type group struct {
 	// role is set while this instance is the combiner.
 	role       *role
 	isWatching bool
-	// slotCount is that of the mailbox of the group, if the combiner has one.
-	slotCount uint64
 	// watchLease owns the last ETag of the lease and the time of its first read. They outlive
 	// the postings, so that calls whose timeout is below policy.LeaseTimeout replace a dead combiner too.
 	leaseETag   objectstore.ETag
