@@ -9,30 +9,40 @@ After 8 s at four times the load, 0 to 46% of the publishes succeeded 15 s later
 that count does not fall as the latency rises. The queue therefore settles at the sum of those windows. A steady latency counts as a slow store and not as an overload,
 so nothing reduced the load. Reads succeeded, and a publish, which takes five round trips and loses races, timed out.
 
-**Fix.** The window shrinks with the fourth power of the latency above 1.6 times its lowest median. It needs no verdict on the cause, because it refuses no call.
-The latency is a median that moves 10% toward each sample. The existing estimate lags by 128 samples.
+**Fix.** The window shrinks with the fourth power of the latency above 1.6 times its lowest median, for a while after each change of that latency by half. A queue answers a smaller window with another change, and a slow store does not.
+It needs no verdict on the cause, because it refuses no call. The latency is the median of 15 samples. The existing estimate lags by 128.
 
-Four seeds each, unless noted. The last column is a store of unlimited capacity that answers 500 ms later for 15 s.
+These variants shrink the window for as long as the latency is high. Four seeds each, unless noted. The last column is a store of unlimited capacity that answers 500 ms later for 15 s.
 
 | When the latency has risen | Publishes 15 to 20 s after the overload | In the next 15 s | On the slow store |
 | --- | --- | --- | --- |
 | Nothing changes, as before | 0-46% | 0-48% | 91-96% (2 seeds) |
-| **A window of 1**, 16 seeds | **96-100%** | **100%** | **86-94%** (4 seeds) |
+| A window of 1, 16 seeds | 96-100% | 100% | 86-94% |
 | Also no duplicate requests | 99-100% | 100% | 86-88% |
 | Also no early Commits | 100% | 100% | **64-70%** (2 seeds) |
 | Also no hedges, with the second power | 90-97% | 100% | Not run |
 | A window of 2, and no duplicates | 91-100%, but 36-100% in the 5 s before | 99-100% | 85-87% |
 
+The second row was landed first, and failed `TestStoreThatIsSlowOrSporadicallyRefusesIsNotOverloaded`: reads of a store that is only slow took a fifth longer for good. That test allows a mean of 600 ms.
+
+| The window is small | Publishes 15 to 20 s after the overload | Mean read of that test, ms |
+| --- | --- | --- |
+| While the latency is high | 96-100% (16 seeds) | 622-639 |
+| For 2 s and 4 round trips after a change; a median that moves 10% per sample | 97-100% (12) | 547-611, because few samples make it lag |
+| The same with the median of 15 | 93-100% (16) | 495-535 |
+| For 6 s after a rise, and 30 s after a fall | 93-100% (36) | 495-542 |
+| **Also with the lowest median of 15 as the base, instead of that of 128** | **97-100% (36)** | **496-543** |
+
 | Other disturbances, with 900 requests per second | Before (2 seeds) | Now |
 | --- | --- | --- |
-| From 15 s after a stall of 15 s | 77-84% | 100% (8 seeds) |
+| From 15 s after a stall of 15 s | 77-84% | 100% |
 | From 15 s after a restart of all instances | 55-60% | 99-100% |
 
 **Wrong guess.** That everything which only saves time should stop. Early Commits save a slow store the round trips that it lacks, and without hedges the limit on calls starts later.
 
-**Cost.** On the slow store, the `poll` p50 rises from 660 to 830 ms. An instance that starts during an overload takes that latency as its lowest, and shrinks its window less.
+**Cost.** For 8 s after a store has become slow, reads of a busy head take a fifth longer. An instance that starts during an overload takes that latency as its lowest, and shrinks its window less.
 
-**What remains is a limit.** Each instance reads the busy heads itself, so store-only mode needs five times the requests of peer mode. With 650 requests per second, 87 to 99% of the publishes
+**What remains is a limit.** Each instance reads the busy heads itself, so store-only mode needs five times the requests of peer mode. With 650 requests per second, 88 to 99% of the publishes
 succeed after the overload. The recovery at full load on real machines has not been measured again.
 
 **Tests.** `TestStoreOnlyModeRecoversFromOverloadOfQueueingStore` was the expected failure. `TestStoreOnlyModeRecoversFromStallOfQueueingStore` is new.

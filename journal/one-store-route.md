@@ -24,3 +24,28 @@ For a head of format 2, the same code uses the name and the encoding of an inbox
 The head's format selects the address, so sender and owner agree without reading the creation marker. A request in an inbox at the finalization is below the head's new watermark, and its sender retries.
 
 `TestPublishInPeerCutCostsFewSmallRequests` has 3.8 PUTs and 61 KB per publish, within its earlier 53 to 64 KB. The scenarios of posted requests run in both formats.
+
+## The combiner as a leased mailbox owner
+
+A combiner could own a mailbox too, which would end the outboxes and their LISTs. Commit `2fd10d55` has that behind a constant, and the next one removes it. The group has one mailbox, and its lease has the count of slots.
+The combiner reads each slot back to back. A sender keeps its slot, and so saves the GET, until it has lost two races for it. Leases, groups and early Commits are unchanged.
+
+Store-only mode in virtual time, `-scale 0.1`, three seeds each, without a violation. The bill is in dollars per million commits.
+
+| Workload | Target | Outbox | Mailbox of up to 64 slots | Of up to 512 slots |
+| --- | --- | --- | --- | --- |
+| `fleet`: `publish` p99, ms | 400 | **322-331** | 442-477 | 432-464 |
+| Bill | 22 | **14.53-14.85** | 15.05-15.51 | 15.04-15.52 |
+| `hot-counter`: commits/s | 1,200 | 1,389-1,464 | 683-723 | **1,393-1,537** |
+| p99, ms | 500 | **309-447** | 1,312-1,454 | 500-644 |
+| Bill | | **7.92-8.05** | 20.78-21.21 | 10.46-11.01 |
+| `hot-index`: commits/s | 800 | **854-877** | 672-690 | 685-688 |
+| p99, ms | 700 | **833-920** | 1,253-1,408 | 1,412-1,431 |
+| Bill | | **29.99-31.55** | 39.98-40.81 | 39.89-40.38 |
+
+**The outbox stays,** because the mailbox costs a target in each workload. The p99 of `hot-index` misses its target with either in these runs of 8 s.
+
+The medians of `fleet` are equal. A shared slot saves the LIST, and loses that again in the tail: a lost race costs two more round trips. With 64 slots for 300 writers, a commit took three PUTs instead of one.
+With more slots than writers, a mailbox is an outbox that is [polled by GET](outbox-variants.md), which is faster in the median and costs a third more.
+
+So two transports remain, and they differ in who pays while nothing is sent. An owner polls one slot for $7 a month, which suits rare senders. A combiner runs only under sustained load, where single-writer objects win.
