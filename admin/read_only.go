@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"sync"
 
@@ -45,7 +46,7 @@ func GetReadOnlyState(ctx context.Context, db *ledger.DB) (state ReadOnlyState, 
 // that starts afterwards therefore has every commit. After an error, call it again.
 func SetReadOnly(ctx context.Context, db *ledger.DB, isReadOnly bool) error {
 	state, err := GetReadOnlyState(ctx, db)
-	if err != nil {
+	if err = cmp.Or(err, engine.UnwrapHandle(db).GetReader().Partitions.Directory.RefuseStandby()); err != nil {
 		return err
 	}
 	e := engine.UnwrapHandle(db)

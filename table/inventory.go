@@ -38,6 +38,10 @@ func ListCollections(ctx context.Context, db *ledger.DB, options InventoryOption
 		s.Snapshot = read.BuildOptions([]ledger.ReadOption{ledger.AsOf(options.AsOf)}).AsOf
 	}
 	err := s.Engine.RunUnboundedOperation(ctx, "list_collections", func(ctx context.Context) error {
+		state, err := s.Engine.GetReader().SelectCheckpoint(ctx, read.Options{AsOf: s.Snapshot})
+		if s.Snapshot = state.AsOf; err != nil {
+			return err
+		}
 		for _, tag := range []string{catalog.CounterTag, catalog.LogTag} {
 			if _, err := s.SearchPrefix(ctx, keyrange.TableNamespace+tag, false); err != nil {
 				return err

@@ -125,6 +125,9 @@ var errUnversioned = errors.New("the index is not versioned")
 func (l listing[K, V]) runSnapshotRead(ctx context.Context, e *engine.Engine, query Query, options []ledger.ReadOption, run func(snapshotRead) error) (err error) {
 	for isCatalogCurrent := false; ; {
 		r := snapshotRead{layout: l.records.getQueryLayout(query), options: read.BuildOptions(options), isCatalogCurrent: isCatalogCurrent}
+		if r.options, err = e.GetReader().SelectCheckpoint(ctx, r.options); err != nil {
+			return err
+		}
 		if l.index != nil {
 			if r.index, err = catalog.BindReadableIndex(ctx, e, l.index, r.options.AsOf); err != nil {
 				return err

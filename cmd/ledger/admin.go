@@ -17,7 +17,7 @@ import (
 func addAdminCommands(root *cobra.Command) {
 	group := &cobra.Group{ID: "admin", Title: "Administration commands:"}
 	root.AddGroup(group)
-	for _, command := range []*cobra.Command{newBackupCommand(), newRestoreCommand(), newReadOnlyCommand(), newMaxClockOffsetCommand(), newExportCommand(), newImportCommand(), newVerifyCommand(), newGCCommand(), newTopCommand(), newInspectCommand(), newLocateCommand(), newDrainCommand()} {
+	for _, command := range []*cobra.Command{newBackupCommand(), newRestoreCommand(), newReplicateCommand(), newStandbyCommand(), newPromoteCommand(), newReadOnlyCommand(), newMaxClockOffsetCommand(), newExportCommand(), newImportCommand(), newVerifyCommand(), newGCCommand(), newTopCommand(), newInspectCommand(), newLocateCommand(), newDrainCommand()} {
 		if command.GroupID = group.ID; command.Args == nil {
 			command.Args, command.ValidArgsFunction = requireOperands(), cobra.NoFileCompletions
 		}

@@ -37,13 +37,15 @@ func runWithDatabase(command *cobra.Command, run func(db *ledger.DB) error, opti
 	if err != nil {
 		return err
 	}
-	defer func() {
-		// After a signal too, background work releases protected timestamps and delays of erasures.
-		ctx, cancel := context.WithTimeout(context.WithoutCancel(command.Context()), closeTimeout)
-		defer cancel()
-		_ = db.Close(ctx) // Unfinished background work does not change the outcome of run.
-	}()
+	defer closeDatabase(command, db)
 	return printError(command, run(db))
+}
+
+func closeDatabase(command *cobra.Command, db *ledger.DB) {
+	// After a signal too, background work releases protected timestamps and delays of erasures.
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(command.Context()), closeTimeout)
+	defer cancel()
+	_ = db.Close(ctx) // Unfinished background work does not change the outcome of the command.
 }
 
 // newDataCommand completes a command that reads or writes keys. It adds --timeout,

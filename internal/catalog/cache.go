@@ -13,9 +13,11 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/nuvola-fleet/ledger"
+	"github.com/nuvola-fleet/ledger/internal/base/atomicmax"
 	"github.com/nuvola-fleet/ledger/internal/engine"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
+	"github.com/nuvola-fleet/ledger/internal/read"
 	"github.com/nuvola-fleet/ledger/internal/txn"
 )
 
@@ -27,6 +29,8 @@ type Cache struct {
 	// BuildLock keeps its writes from racing to build the indexes of empty tables.
 	BuildLock      *semaphore.Weighted
 	initialization sync.Once
+	// checkpoint is that at which Newest was last read, in a standby.
+	checkpoint atomicmax.Uint64
 }
 
 func GetCatalogCache(e *engine.Engine) *Cache {
@@ -55,6 +59,13 @@ func CacheCatalog(e *engine.Engine, c *Catalog) *Catalog {
 func LoadCatalog(ctx context.Context, e *engine.Engine) (*Catalog, error) {
 	reader := e.GetReader()
 	session := NewCurrentSession(e)
+	state, err := reader.SelectCheckpoint(ctx, read.Options{})
+	if err != nil {
+		return nil, err
+	}
+	if state.AsOf != nil {
+		session = reader.NewSnapshotSession(state.AsOf, nil)
+	}
 	if GetCatalogCache(e).Newest.Load() == nil {
 		// In a small database, these have the upper levels of whatever the call reads after the catalog.
 		reader.Partitions.Prefetcher.PrefetchNamespace(ctx, keyrange.TableNamespace)
@@ -64,7 +75,19 @@ func LoadCatalog(ctx context.Context, e *engine.Engine) (*Catalog, error) {
 	if err != nil {
 		return nil, err
 	}
-	return CacheCatalog(e, c), nil
+	if c = CacheCatalog(e, c); state.AsOf != nil {
+		GetCatalogCache(e).checkpoint.RaiseValue(state.AsOf.Timestamp)
+	}
+	return c, nil
+}
+
+// findCachedCatalog returns the catalog that a read at asOf may try, or nil. A standby has no fences that reveal an outdated one.
+func findCachedCatalog(e *engine.Engine, asOf *read.Snapshot) *Catalog {
+	cache := GetCatalogCache(e)
+	if e.GetResolver().Partitions.Directory.Standby != nil && (asOf == nil || asOf.MaxTimestamp > cache.checkpoint.GetValue()) {
+		return nil
+	}
+	return cache.Newest.Load()
 }
 
 // ReplaceFencedCatalog caches a catalog above version, which a fence has refused.
@@ -164,7 +187,7 @@ func LoadCatalogForRead(ctx context.Context, e *engine.Engine, d *TableDeclarati
 // BindToCatalog calls bind with the cached catalog. Fences reveal a success that
 // is outdated. Nothing reveals an outdated failure, so it repeats that with the current catalog.
 func BindToCatalog[T any](ctx context.Context, e *engine.Engine, d *TableDeclaration, bind func(*Catalog) (*T, error)) (*T, error) {
-	if c := GetCatalogCache(e).Newest.Load(); c != nil && c.Tables[d.Name] != nil {
+	if c := findCachedCatalog(e, nil); c != nil && c.Tables[d.Name] != nil {
 		if bound, err := bind(c); err == nil {
 			return bound, nil
 		}

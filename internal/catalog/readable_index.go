@@ -21,7 +21,7 @@ func BindReadableIndex(ctx context.Context, e *engine.Engine, d *IndexDeclaratio
 		return index, err
 	}
 	// As in BindToCatalog, only a success of the cached catalog counts.
-	if cached := GetCatalogCache(e).Newest.Load(); cached != nil {
+	if cached := findCachedCatalog(e, asOf); cached != nil {
 		if index, err := bindIndex(cached); err == nil {
 			return index, nil
 		}

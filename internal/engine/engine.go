@@ -112,6 +112,10 @@ func (e *Engine) RunKeyRead(ctx context.Context, key string, options read.Option
 	partitions := e.resolver.Partitions
 	options.Freshness = cmp.Or(options.Freshness, partitions.RequireFresh())
 	return e.runOperation(ctx, "get", func() string { return partitions.Directory.FindKnownStart(key) }, func(ctx context.Context) error {
+		options, err := e.GetReader().SelectCheckpoint(ctx, options)
+		if err != nil {
+			return err
+		}
 		entry, err := e.GetReader().GetEntry(ctx, key, options)
 		if err != nil {
 			return err

@@ -22,5 +22,8 @@ func (e *Engine) prepareMaintenance(ctx context.Context, name string) error {
 	if name != OperationErase && name != "collect_garbage" && name != "apply_retention" {
 		return nil
 	}
+	if name == OperationErase && e.resolver.Partitions.Directory.Standby != nil {
+		return e.resolver.Partitions.Directory.RefuseStandby()
+	}
 	return e.resolver.Partitions.Directory.Format.RequireWritableFormat(ctx)
 }

@@ -117,9 +117,14 @@ func (e *Engine) RunTransaction(ctx context.Context, idempotency *txn.Idempotenc
 // RunReadTransaction is read.Reader.RunTransaction with extensions.
 func (e *Engine) RunReadTransaction(ctx context.Context, options read.Options, run func(*ReadTx) error) error {
 	return e.repeatCall(ctx, options, func(options read.Options, start func(*Run)) error {
+		options, err := e.GetReader().SelectCheckpoint(ctx, options)
+		if err != nil {
+			return err
+		}
 		return e.GetReader().RunTransaction(ctx, options, func(s *read.Session) error {
 			tx := &ReadTx{Run{Source: s}, s}
 			start(&tx.run)
+			tx.run.Options = options
 			return tx.run.finishRun(run(tx))
 		})
 	})

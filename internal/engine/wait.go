@@ -31,6 +31,9 @@ type condition struct {
 
 // WaitUntil calls run as a read transaction, and again whenever what it read may have changed, until it returns true or an error.
 func (e *Engine) WaitUntil(ctx context.Context, run func(*ReadTx) (bool, error)) error {
+	if err := e.resolver.Partitions.Directory.RefuseStandby(); err != nil {
+		return err
+	}
 	c := &condition{engine: e, run: run, sequence: e.resolver.Partitions.GetSequence()}
 	c.wait.Freshness.Sequence, c.wait.Freshness.SharesCalls = c.sequence, true
 	return e.traceUnboundedOperation(ctx, "wait", c.waitUntilDone)

@@ -137,6 +137,9 @@ var errStopped = errors.New("the consumer has stopped the feed")
 
 // FollowChanges passes batches to yield until that returns false, or options.Until is reached.
 func FollowChanges[Timestamp ~uint64](ctx context.Context, reader read.Reader, selection Selection, options Options[Timestamp], yield func(Batch) bool) error {
+	if err := reader.Partitions.Directory.RefuseStandby(); err != nil {
+		return err
+	}
 	until := cmp.Or(uint64(options.Until), head.MaxTimestamp)
 	f := &follower{reader: reader, selection: selection, yield: yield, planner: ceilingPlanner{span: head.MaxTimestamp}, options: Options[uint64]{
 		options.Cursor, uint64(options.After), options.StartsNow, until, options.IsOrdered, options.CheckpointInterval, options.AcceptsRemovals,

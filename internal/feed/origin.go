@@ -24,6 +24,11 @@ func adoptCursor(ctx context.Context, partitions *partition.Manager, cursor stri
 	case !isAncestor:
 		err = cmp.Or(lineageErr, errForeignCursor)
 	case f.getMaxTimestamp() > origin.Timestamp && !rewinds:
+		// After a planned promotion, the primary has no later change that the consumer could have seen.
+		var promotion directory.Checkpoint
+		if promotion, err = directory.LoadCheckpoint(ctx, partitions.Store, names); err != nil || promotion.IsLossless && promotion.Primary == id.database {
+			break
+		}
 		err = fmt.Errorf("%w: the feed cursor is at timestamp %d, and the database was restored to timestamp %d; discard the later changes, and rewind the cursor",
 			failure.ErrInvalidArgument, f.getMaxTimestamp(), origin.Timestamp)
 	}

@@ -28,7 +28,11 @@ func (s *Session) checkHistoryFloor(p *pin, keys keyrange.Range, filter head.Flo
 	if s.snapshot == nil || s.reader.IgnoresFloors {
 		return nil
 	}
-	return checkTimestampIsAvailable(p, keys, filter, s.snapshot.StableTimestamp)
+	err := checkTimestampIsAvailable(p, keys, filter, s.snapshot.StableTimestamp)
+	if err != nil && s.snapshot.isCheckpoint {
+		return ErrErasedDuringRead
+	}
+	return err
 }
 
 // errBelowFloor is the ErrHistoryUnavailable that a read at a later timestamp avoids.

@@ -27,7 +27,8 @@ func compareTimestamps(first, second tree.Entry) int {
 
 // ScanHistory passes the selected versions, deletions included, to yield.
 func (r Reader) ScanHistory(ctx context.Context, scan HistoryScan, options Options, yield func(tree.Entry) bool) error {
-	if err := CheckLimit(scan.Limit); err != nil {
+	options, err := r.SelectCheckpoint(ctx, options)
+	if err = cmp.Or(CheckLimit(scan.Limit), err); err != nil {
 		return err
 	}
 	s := r.NewSnapshotSession(options.AsOf, options.Fences)
@@ -37,7 +38,7 @@ func (r Reader) ScanHistory(ctx context.Context, scan HistoryScan, options Optio
 		return yield(entry)
 	}}
 	extent := head.Extent{Keys: keyrange.ForKey(scan.Key), Count: scan.Limit, Reverse: scan.Reverse, HasHistory: scan.After == 0}
-	err := s.usePin(ctx, extent, func(p *pin) (err error) {
+	err = s.usePin(ctx, extent, func(p *pin) (err error) {
 		// A retry continues after the last version yielded. A purge may have removed those that were only buffered.
 		values.clearEntries()
 		if err := s.checkHistoryPosition(ctx, p, scan); err != nil {

@@ -37,6 +37,10 @@ func (r Reader) OpenListing(ctx context.Context, scan Scan, options Options) (*S
 
 // openListingSession returns a session at the snapshot of OpenListing.
 func (r Reader) openListingSession(ctx context.Context, scan Scan, options Options) (*Session, error) {
+	options, err := r.SelectCheckpoint(ctx, options)
+	if err != nil {
+		return nil, err
+	}
 	for {
 		if s, err := r.tryOpenListingSession(ctx, scan, options); !errors.Is(err, partition.ErrIntentOutdated) {
 			return s, err

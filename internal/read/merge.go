@@ -163,6 +163,8 @@ type Snapshot struct {
 	// Included lists the snapshot's commits above Timestamp. None is above MaxTimestamp.
 	Included     []tree.TransactionID
 	MaxTimestamp uint64
+	// isCheckpoint means that the snapshot stands for the current state of a standby.
+	isCheckpoint bool
 }
 
 // NewSnapshot returns the snapshot of all commits at or below timestamp.

@@ -36,6 +36,10 @@ const (
 // commit in keys at or below it has begun before that instant, and each one above it flips afterwards. A higher timestamp
 // lacks that property. The clocks of the heads have reached the result. It retains no head.
 func (r Reader) SelectPresent(ctx context.Context, keys keyrange.Set, minTimestamp uint64) (uint64, error) {
+	if r.isStandby() {
+		timestamp, err := r.Partitions.Directory.Standby.LoadTimestamp(ctx)
+		return max(timestamp, minTimestamp), err
+	}
 	startedAt := time.Now()
 	first, err := r.scanCommits(ctx, keys, nil)
 	if err != nil {

@@ -123,7 +123,7 @@ func (s *Session) GetFailure() error {
 }
 
 func (s *Session) recordFailure(err error) error {
-	if !s.IsSnapshot() && (errors.Is(err, ErrVersionErased) || s.present != nil && errors.Is(err, errBelowFloor)) {
+	if isCurrent := !s.IsSnapshot() || s.snapshot.isCheckpoint; isCurrent && (errors.Is(err, ErrVersionErased) || s.present != nil && errors.Is(err, errBelowFloor)) {
 		err = ErrErasedDuringRead
 	}
 	s.mutex.Lock()

@@ -37,6 +37,9 @@ func (r Reader) FindMaxCommitTimestamp(ctx context.Context, segment partition.Se
 // loadSnapshotView returns a view whose clock has reached the snapshot, so that
 // each commit in the snapshot is a version or an intent in it.
 func (s *Session) loadSnapshotView(ctx context.Context, extent head.Extent, freshness partition.Freshness) (*partition.View, error) {
+	if s.reader.isStandby() {
+		return s.loadStandbyView(ctx, extent)
+	}
 	r, timestamp, position := s.reader, s.snapshot.Timestamp, partition.GetFirstPosition(extent)
 	freshness.MaxAge = cmp.Or(freshness.MaxAge, r.Settings.ReclaimDelay) // An erasure waits that long for cached versions to age.
 	view, err := r.loadExtent(ctx, extent, freshness)
@@ -52,6 +55,10 @@ func (s *Session) loadSnapshotView(ctx context.Context, extent head.Extent, fres
 // keys that was acknowledged before the call, and none that starts after it. It
 // follows only the dependencies of the commits in between: a state for the application needs SelectPresent.
 func (r Reader) OpenSnapshot(ctx context.Context, keys keyrange.Range, freshness partition.Freshness) (*Snapshot, error) {
+	if r.isStandby() {
+		options, err := r.SelectCheckpoint(ctx, Options{})
+		return options.AsOf, err
+	}
 	segments, err := r.Partitions.LoadRange(ctx, keys, freshness)
 	if err != nil {
 		return nil, err
@@ -142,7 +149,7 @@ func (r Reader) GetVersions(ctx context.Context, references []VersionReference) 
 		reference := references[index]
 		extent := head.Extent{Keys: keyrange.ForKey(reference.Key), Count: 1}
 		view, err := r.Partitions.LoadExtent(ctx, extent, partition.Freshness{})
-		if err == nil && !hasVersion(view, reference) {
+		if err == nil && (!hasVersion(view, reference) || r.isStandby()) {
 			view, err = r.Partitions.LoadExtent(ctx, extent, freshness)
 		}
 		if err != nil {

@@ -98,6 +98,9 @@ func (e *UnconfirmedFailureError) Unwrap() error { return e.Err }
 // RunIdempotently calls runCall, which passes its argument to RunTransaction. If the
 // closure or a condition fails, it stores a refusal before it returns that error. The record also takes precedence over other lasting errors.
 func (r *Runner) RunIdempotently(ctx context.Context, key IdempotencyKey, runCall func(*Idempotency) (Commit, error)) (Commit, error) {
+	if err := r.partitions.Directory.RefuseStandby(); err != nil {
+		return Commit{}, err
+	}
 	state := &Idempotency{
 		IdempotencyKey: key, latestStart: key.StartedAt, priority: r.store.GetConvergentMicros(),
 		freshness: r.partitions.RequireFresh(),

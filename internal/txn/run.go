@@ -114,6 +114,9 @@ type call struct {
 // conflict. A new attempt starts only when the previous one cannot commit.
 // idempotency is nil, or comes from RunIdempotently.
 func (r *Runner) RunTransaction(ctx context.Context, idempotency *Idempotency, run func(*Transaction) error) (Commit, error) {
+	if err := r.partitions.Directory.RefuseStandby(); err != nil {
+		return Commit{}, err
+	}
 	defer r.runningCount.Add(-1)
 	if r.runningCount.Add(1) > maxRunningCount {
 		r.Telemetry.CountEvent(telemetry.CommitOverloaded)

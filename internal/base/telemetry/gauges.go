@@ -19,6 +19,7 @@ var (
 	FeedLag          = Gauge{"ledger.feed.lag", "feed", "s", "Age of the oldest change that a feed's consumer has not finished, or of the feed's oldest unanswered read."}
 	ExpiryLag        = Gauge{"ledger.expiry.lag", "table", "s", "Time since the oldest record that an expiry is deleting became due."}
 	RetentionPassAge = Gauge{"ledger.retention.pass.age", "policy", "s", "Time since the start of the last complete pass of a retention policy."}
+	StandbyLag       = Gauge{"ledger.standby.lag", "", "s", "Time since the standby last had every acknowledged commit of its primary."}
 	BackupAge        = Gauge{"ledger.backup.age", "", "s", "Time since the start of the last complete backup."}
 	UnfinishedJobs   = Gauge{"ledger.jobs.unfinished", "", "{job}", "Jobs that have started and have not finished."}
 	JobIdleTime      = Gauge{"ledger.jobs.idle_time", "", "s", "Longest time for which an unfinished job has stored no progress."}

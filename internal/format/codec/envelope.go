@@ -37,6 +37,7 @@ const (
 	KindActivity      Kind = 'Y'
 	KindProbe         Kind = 'B'
 	KindImport        Kind = 'I'
+	KindStandby       Kind = 'Z'
 	KindTask          Kind = 'Q'
 	KindCursor        Kind = 'C'
 	KindFeedCursor    Kind = 'F'

@@ -98,6 +98,9 @@ func (s *Step) removeVersion(version, successor *item, rewrite *tree.Rewrite) er
 }
 
 func (s *Step) raiseFloor(floor head.HistoryFloor) {
+	if s.purge.OmitsFloor {
+		return
+	}
 	floor.Keys, floor.Pattern, floor.Removal = s.purge.Scope, s.purge.Pattern, s.purge.Removal
 	s.Result.Floor = floor.RaiseFloor(s.Result.Floor)
 }
@@ -110,6 +113,9 @@ func (s *Step) startsStream(items []item) bool {
 		return false
 	}
 	isExpiry := items[0].Flags&head.FlagExpired != 0
+	if s.purge.OmitsFloor && !isExpiry && items[0].Transaction == (tree.TransactionID{}) {
+		return false // A standby has added it in place of a tombstone that its primary has trimmed.
+	}
 	if isLastVersion := len(items) == 1 || items[1].key != key; streams.IsMarkerKey(key) || !isExpiry && (!isLastVersion || prefix == s.lastStream) {
 		return isExpiry && isLastVersion
 	}

@@ -43,6 +43,8 @@ func (h *Head) FindOutcome(r *Request) Outcome {
 		if r.BaseRevision < h.LowWatermark {
 			return Outcome{Code: CodeBelowWatermark}
 		}
+	case KindCopy:
+		return h.findCopyOutcome(r)
 	default:
 		if h.isSatisfied(r) {
 			return Outcome{Code: CodeDone}
@@ -132,6 +134,8 @@ func (h *Head) ApplyRequest(ctx context.Context, r *Request, environment *Enviro
 		h.applyUpgrade(r.Edit.Compaction.Floor, environment.WallTime)
 	case KindEraseStarts:
 		h.EraseStarts(r.Edit.ErasedStarts, environment.WallTime)
+	case KindCopy:
+		outcome = h.applyCopy(r, environment)
 	case KindCleanUp, kindCount:
 		if h.cleanUp(r.Edit); len(r.Edit.CreatedLinks) > 0 || r.Edit.FrozenStart != "" {
 			h.Load.releaseClaim() // A sweep has no claim, and runs beside the next flush.

@@ -63,7 +63,8 @@ func (f HistoryFloor) RaiseFloor(other HistoryFloor) HistoryFloor {
 // ranges may overlap, and may exceed that of their head.
 type HistoryFloors []HistoryFloor
 
-func (f HistoryFloor) impliesFloor(other HistoryFloor) bool {
+// ImpliesFloor reports whether f makes other redundant.
+func (f HistoryFloor) ImpliesFloor(other HistoryFloor) bool {
 	return f.RaiseFloor(other) == f && f.Removal >= other.Removal && f.Keys.ContainsRange(other.Keys) && (f.Pattern == other.Pattern || f.Pattern == keyrange.Pattern{})
 }
 
@@ -86,8 +87,8 @@ func (floors HistoryFloors) AddFloors(added ...HistoryFloor) HistoryFloors {
 			}
 		}
 		overlapping = slices.DeleteFunc(overlapping, hasEnded)
-		if floor.Timestamp+floor.StatusBound != 0 && !slices.ContainsFunc(overlapping, func(other HistoryFloor) bool { return other.impliesFloor(floor) }) {
-			overlapping = append(slices.DeleteFunc(overlapping, floor.impliesFloor), floor)
+		if floor.Timestamp+floor.StatusBound != 0 && !slices.ContainsFunc(overlapping, func(other HistoryFloor) bool { return other.ImpliesFloor(floor) }) {
+			overlapping = append(slices.DeleteFunc(overlapping, floor.ImpliesFloor), floor)
 		}
 	}
 	union = append(union, overlapping...)
@@ -110,7 +111,7 @@ func mergeFloors(lower, upper HistoryFloors, boundary string) HistoryFloors {
 // restrictTrimmedFloors limits to keys each trimmed floor that none of neighborFloors implies. An erasure keeps its bounds, which identify it.
 func (floors HistoryFloors) restrictTrimmedFloors(keys keyrange.Range, neighborFloors HistoryFloors) (restricted []HistoryFloor) {
 	for _, floor := range floors {
-		isImplied := slices.ContainsFunc(neighborFloors, func(other HistoryFloor) bool { return other.impliesFloor(floor) })
+		isImplied := slices.ContainsFunc(neighborFloors, func(other HistoryFloor) bool { return other.ImpliesFloor(floor) })
 		if floor.Removal == RemovalTrimmed && !floor.IsErasure() && !isImplied && floor.Keys.OverlapsRange(keys) {
 			floor.Keys = floor.Keys.IntersectRange(keys)
 		}

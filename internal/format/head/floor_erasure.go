@@ -93,7 +93,7 @@ func (f HistoryFloor) mayHideEntries(keys keyrange.Range) bool {
 func (floors HistoryFloors) markTrimmedAsErased(purge Purge) HistoryFloors {
 	var marked []HistoryFloor
 	for _, floor := range floors {
-		if purge.Removal == RemovalErased && floor.Removal == RemovalTrimmed && !floor.IsErasure() && slices.ContainsFunc(purge.Ranges, floor.OverlapsRange) {
+		if purge.Removal == RemovalErased && !purge.OmitsFloor && floor.Removal == RemovalTrimmed && !floor.IsErasure() && slices.ContainsFunc(purge.Ranges, floor.OverlapsRange) {
 			marked = append(marked, HistoryFloor{
 				Keys: floor.Keys.IntersectRange(purge.Scope), Pattern: floor.Pattern, Timestamp: min(floor.Timestamp, purge.MaxEndTimestamp), Removal: RemovalErased,
 			})

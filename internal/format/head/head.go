@@ -32,6 +32,9 @@ type Head struct {
 	Purges []Purge
 	// Garbage lists replaced nodes that may not be reclaimed yet.
 	Garbage []Garbage
+	// PurgeClock is the Clock when a purge last removed a version or changed a floor. CopiedSequences is set in a standby. Both need format 3.
+	PurgeClock      uint64
+	CopiedSequences SequenceSet
 }
 
 // Contents is what a Head and a PartialView have in common. It can be read, and no request can be applied to it.

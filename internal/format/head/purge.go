@@ -32,6 +32,8 @@ type Purge struct {
 	// floor and leaves a stub of each version.
 	Removal Removal
 	Scope   keyrange.Range
+	// OmitsFloor is set in a standby, which has copied the exact floors of its primary.
+	OmitsFloor bool
 	// Cursor is the history key below which the purge is complete.
 	Cursor string
 }
@@ -62,7 +64,12 @@ func (h *Head) applyPurge(r *Request) {
 	h.Results = append(h.Results, Result{RequestID: r.ID, BaseRevision: r.BaseRevision})
 	h.Purges = slices.Concat(h.Purges, restrictPurges([]Purge{r.Edit.Purge}, h.Keys))
 	h.HistoryFloors = h.HistoryFloors.markTrimmedAsErased(r.Edit.Purge)
+	if floor := r.Edit.Compaction.Floor; floor.Timestamp != 0 {
+		h.RaiseHistoryFloors(HistoryFloors{floor})
+		h.HistoryFloors = h.HistoryFloors.limitFloors()
+	}
 	if r.Edit.Purge.Removal == RemovalErased {
+		h.recordPurgeClock()
 		h.Load.Separators = nil
 	}
 }
@@ -98,6 +105,15 @@ func (h *Head) recordCompaction(c *Compaction) {
 			}
 		}
 		h.MaxPurgedTimestamp = max(h.MaxPurgedTimestamp, c.MaxPurgedTimestamp)
+		if c.Floor.Timestamp+c.MaxPurgedTimestamp != 0 {
+			h.recordPurgeClock()
+		}
+	}
+}
+
+func (h *Head) recordPurgeClock() {
+	if h.HasCurrentFormat() {
+		h.PurgeClock = h.Clock
 	}
 }
 
@@ -191,6 +207,9 @@ func getPurgedRange(d *codec.Decoder) keyrange.Range {
 	return keyrange.Range{Start: start, End: d.GetString()}
 }
 
+// omitsFloorBit encodes Purge.OmitsFloor in the byte of its Removal.
+const omitsFloorBit Removal = 1 << 7
+
 func putPurge(e *codec.Encoder, purge Purge) {
 	e.PutUint(purge.ID)
 	codec.PutList(e, purge.Ranges, putPurgedRange)
@@ -198,13 +217,18 @@ func putPurge(e *codec.Encoder, purge Purge) {
 	e.PutUint(purge.MaxTimestamp)
 	e.PutUint(purge.MaxEndTimestamp)
 	e.PutUint(purge.MaxStatusTimestamp)
+	if purge.OmitsFloor {
+		purge.Removal |= omitsFloorBit
+	}
 	e.PutByte(byte(purge.Removal))
 	e.PutRange(purge.Scope)
 	e.PutString(purge.Cursor)
 }
 
 func getPurge(d *codec.Decoder) Purge {
-	return Purge{d.GetUint(), codec.GetList(d, getPurgedRange), GetPattern(d), d.GetUint(), d.GetUint(), d.GetUint(), Removal(d.GetByte()), d.GetRange(), d.GetString()}
+	purge := Purge{d.GetUint(), codec.GetList(d, getPurgedRange), GetPattern(d), d.GetUint(), d.GetUint(), d.GetUint(), Removal(d.GetByte()), d.GetRange(), false, d.GetString()}
+	purge.Removal, purge.OmitsFloor = purge.Removal&^omitsFloorBit, purge.Removal&omitsFloorBit != 0
+	return purge
 }
 
 func putCompaction(e *codec.Encoder, c *Compaction) {
@@ -226,9 +250,15 @@ func (h *Head) putRemovals(e *codec.Encoder) {
 	codec.PutList(e, h.Purges, putPurge)
 	e.PutUint(h.MaxPurgedTimestamp)
 	e.PutUint(h.MaxExpiredTimestamp)
+	if h.HasCurrentFormat() {
+		h.putReplication(e)
+	}
 }
 
 func (h *Head) getRemovals(d *codec.Decoder) {
 	h.HistoryFloors, h.RangeDeletions, h.Purges = codec.GetList(d, getHistoryFloor), codec.GetList(d, getRangeDeletion), codec.GetList(d, getPurge)
 	h.MaxPurgedTimestamp, h.MaxExpiredTimestamp = d.GetUint(), d.GetUint()
+	if h.HasCurrentFormat() {
+		h.getReplication(d)
+	}
 }

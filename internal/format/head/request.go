@@ -36,7 +36,7 @@ const (
 	KindFreeze
 	// KindAbsorb takes over the keys of the frozen upper neighbor.
 	KindAbsorb
-	// KindPurge adds Edit.Purge to the head's tasks.
+	// KindPurge adds Edit.Purge to the head's tasks. On a standby, it may add the floor of Edit.Compaction instead.
 	KindPurge
 	// KindForget raises the watermark above BaseRevision.
 	KindForget
@@ -48,6 +48,8 @@ const (
 	KindUpgradeFormat
 	// KindEraseStarts removes the start keys of retired heads. It needs format 3.
 	KindEraseStarts
+	// KindCopy adds Edit.Copy to a head of a standby. It needs format 3.
+	KindCopy
 	kindCount
 )
 
@@ -131,6 +133,8 @@ type Edit struct {
 	IsCopied bool
 	// ErasedStarts is the argument of a KindEraseStarts.
 	ErasedStarts []ErasedStart
+	// Copy is the argument of a KindCopy.
+	Copy Copy
 }
 
 // Piece is the trees of the keys from Start.

@@ -35,6 +35,9 @@ func PutRequest(e *codec.Encoder, r *Request) {
 	if r.Kind == KindEraseStarts {
 		codec.PutList(e, r.Edit.ErasedStarts, putErasedStart)
 	}
+	if r.Kind == KindCopy {
+		putCopy(e, &r.Edit.Copy)
+	}
 	if r.Kind == KindAbsorb {
 		e.PutString(string(EncodeHead(r.Edit.Absorbed)))
 	}
@@ -60,6 +63,9 @@ func GetRequest(d *codec.Decoder) *Request {
 	}
 	if r.Kind == KindEraseStarts {
 		r.Edit.ErasedStarts = codec.GetList(d, getErasedStart)
+	}
+	if r.Kind == KindCopy {
+		r.Edit.Copy = getCopy(d)
 	}
 	var err error
 	if r.Kind == KindAbsorb {

@@ -17,7 +17,7 @@ func (h *Head) IsOverloaded(r *Request, settings *config.Config) bool {
 	if len(r.Writes) > 0 && h.FindIntent(r.Owner.ID) != nil {
 		shape.MaxHeadSize += settings.MaxHeadSize
 	}
-	return len(r.Writes) > 0 && GetEntriesSize(h.Live)+GetEntriesSize(h.History) > shape.MaxHeadSize || h.hasTooManyDeletions(r)
+	return (len(r.Writes) > 0 || r.Kind == KindCopy) && GetEntriesSize(h.Live)+GetEntriesSize(h.History) > shape.MaxHeadSize || h.hasTooManyDeletions(r)
 }
 
 // findSpaceBlockers returns the owner of the largest intent if r would exceed maxIntentSize. Large transactions
@@ -65,6 +65,9 @@ func (r *Request) GetSize() int {
 	}
 	for index := range r.Reads {
 		size += len(r.Reads[index].Keys.Start) + len(r.Reads[index].Keys.End)
+	}
+	if r.Kind == KindCopy {
+		size += GetEntriesSize(r.Edit.Copy.Versions)
 	}
 	return size
 }

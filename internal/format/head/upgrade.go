@@ -36,5 +36,5 @@ func (h *Head) applyUpgrade(floor HistoryFloor, wallTime uint64) {
 
 // hasFloor reports whether floor is zero, lies outside h or is implied by one of its floors.
 func (h *Head) hasFloor(floor HistoryFloor) bool {
-	return floor.Timestamp == 0 || !floor.OverlapsRange(h.Keys) || slices.ContainsFunc(h.HistoryFloors, func(stored HistoryFloor) bool { return stored.impliesFloor(floor) })
+	return floor.Timestamp == 0 || !floor.OverlapsRange(h.Keys) || slices.ContainsFunc(h.HistoryFloors, func(stored HistoryFloor) bool { return stored.ImpliesFloor(floor) })
 }

@@ -29,6 +29,8 @@ import (
 const (
 	KindLoad    jobs.Kind = "load"
 	KindRestore jobs.Kind = "restore"
+	// KindReplicate is the first copy of a standby.
+	KindReplicate jobs.Kind = "replicate"
 )
 
 // cancellationPollInterval bounds the work of a process after the cancellation of its job.

@@ -202,6 +202,9 @@ func (r Remover) ApplyPolicyAt(ctx context.Context, policy *Policy, getCutoffTim
 
 // runTrim removes the part of requested that no reader protects.
 func (r Remover) runTrim(ctx context.Context, policy *Policy, requested registry.Trim) error {
+	if err := r.partitions.Directory.RefuseStandby(); err != nil { // It gets the trims of its primary.
+		return err
+	}
 	var trim registry.Trim
 	err := r.runStep(ctx, func(ctx context.Context) (err error) {
 		trim, err = r.registry.BeginTrim(ctx, requested)

@@ -75,6 +75,9 @@ func OpenDirectory(ctx context.Context, client *storeio.Client) (*Directory, err
 			return nil, err
 		}
 	}
+	if format.known.Load().role == roleStandby {
+		directory.Standby = &Standby{format: format}
+	}
 	if !format.IsWritable() {
 		client.SetWriteGate(format.checkPut)
 	}

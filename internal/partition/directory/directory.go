@@ -35,7 +35,9 @@ const (
 
 // Directory is an instance's copy of the pages that it has needed.
 type Directory struct {
-	Format     *Format
+	Format *Format
+	// Standby is nil unless the database was a standby when it was opened.
+	Standby    *Standby
 	Names      storeio.Names
 	client     *storeio.Client
 	firstLoads background.SharedCalls[*page, listing]

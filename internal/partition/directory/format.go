@@ -108,6 +108,9 @@ func (f *Format) readInitialMarker(ctx context.Context) (marker, error) {
 		return marker{}, &failure.ObjectError{Name: name, Err: err}
 	}
 	initial := newMarker(d.GetVersion())
+	if initial.role, err = f.readInitialRole(ctx); err != nil {
+		return marker{}, err
+	}
 	if _, err = f.client.GetObject(ctx, f.names.GetLegacyValuesName(), objectstore.NoETag); errors.Is(err, objectstore.ErrNotFound) {
 		return initial, nil
 	}

@@ -26,6 +26,7 @@ type marker struct {
 	version         int
 	stage           Stage
 	hasLegacyValues bool
+	role            role
 }
 
 // newMarker returns the marker of a database that was created in the format version.
@@ -38,7 +39,7 @@ func newMarker(version int) marker {
 
 // mergeMarker returns the later state of each field.
 func (m marker) mergeMarker(other marker) marker {
-	return marker{max(m.version, other.version), max(m.stage, other.stage), m.hasLegacyValues || other.hasLegacyValues}
+	return marker{max(m.version, other.version), max(m.stage, other.stage), m.hasLegacyValues || other.hasLegacyValues, max(m.role, other.role)}
 }
 
 func (m marker) encodeMarker() []byte {
@@ -47,7 +48,9 @@ func (m marker) encodeMarker() []byte {
 		return codec.SealEnvelope(codec.KindProbe, e.Bytes)
 	}
 	e.PutUint(uint64(m.version))
-	e.PutByte(byte(m.stage))
+	if e.PutByte(byte(m.stage)); m.role != roleOrdinary {
+		e.PutByte(byte(m.role))
+	}
 	return codec.Envelope{Kind: codec.KindProbe, Version: codec.FormatVersion}.SealPayload(e.Bytes)
 }
 
@@ -59,7 +62,10 @@ func decodeMarker(body []byte) (m marker, err error) {
 		}
 		if d.GetVersion() >= 3 {
 			m.version, m.stage = int(d.GetUint()), Stage(d.GetByte())
-			if m.stage == StagePending || m.stage > StageComplete || m.version < 1 || m.version > d.GetVersion() {
+			if d.GetRemainingSize() > 0 {
+				m.role = role(d.GetByte())
+			}
+			if m.role > rolePromoted || m.stage == StagePending || m.stage > StageComplete || m.version < 1 || m.version > d.GetVersion() {
 				d.RecordError("invalid upgrade stage")
 			}
 		}

@@ -202,6 +202,14 @@ func (o *Store) PutValue(ctx context.Context, id tree.ObjectID, view *delivery.V
 	return head.EncodeReference(head.Reference{ID: id, Digest: sha256.Sum256([]byte(write.Value))}), err
 }
 
+// PutCopiedValue stores the large value of a version that a standby adds to view's head, and replaces it with the reference.
+func (o *Store) PutCopiedValue(ctx context.Context, view *delivery.View, version *tree.Entry) error {
+	id, value := tree.ObjectID{Head: head.GetID(view.Keys.Start), BaseRevision: view.Revision}, head.ExternalValue{Key: version.Key, MinTimestamp: version.Timestamp, Bytes: version.Value}
+	o.client.Settings.FillRandom(id.Nonce[:])
+	version.Value, version.Flags = head.EncodeReference(head.Reference{ID: id, Digest: sha256.Sum256([]byte(value.Bytes))}), version.Flags|tree.FlagExternal
+	return o.client.CreateObject(ctx, o.names.GetObjectName(id), head.EncodeExternalValue(value))
+}
+
 // GetValue returns the value of a committed entry, which may be a separate object.
 func (o *Store) GetValue(ctx context.Context, entry *tree.Entry) (string, error) {
 	if entry.Flags&tree.FlagExternal == 0 {

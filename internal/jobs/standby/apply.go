@@ -1,0 +1,169 @@
+package standby
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"github.com/nuvola-fleet/ledger/internal/base/background"
+	"github.com/nuvola-fleet/ledger/internal/format/head"
+	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
+	"github.com/nuvola-fleet/ledger/internal/format/tree"
+	"github.com/nuvola-fleet/ledger/internal/jobs"
+	"github.com/nuvola-fleet/ledger/internal/jobs/removal"
+	"github.com/nuvola-fleet/ledger/internal/partition"
+)
+
+// One request has up to maxCopySize bytes, and up to maxUploadCount external values.
+const maxCopySize, maxUploadCount = 1 << 20, 32
+
+// applyPass finishes r.pass, however much of it other processes have applied. Purges
+// follow the checkpoint, because the versions that they remove may be current in the previous one.
+func (r *Replica) applyPass(ctx context.Context) error {
+	hasPurges := false
+	err := r.visitBlocks(ctx, func(requests block) error {
+		return background.RunParallel(ctx, len(requests), func(ctx context.Context, index int) error {
+			return r.applyRequest(ctx, requests[index])
+		})
+	})
+	if err == nil {
+		err = r.publishCheckpoint(ctx, r.pass)
+	}
+	if err == nil {
+		err = r.visitBlocks(ctx, func(requests block) error {
+			hasPurges = hasPurges || slices.ContainsFunc(requests, isPurge)
+			return r.runPurges(ctx, requests)
+		})
+	}
+	if err != nil || !hasPurges && r.pass.BlockCount == 0 && (!r.pass.IsSealed || len(r.pass.LastBlock) == 0) {
+		return err
+	}
+	// The next pass may be far away, and these requests name erased keys, or must not outlast a promotion.
+	cleared := r.pass
+	cleared.BlockPrefix, cleared.BlockCount, cleared.LastBlock = "", 0, nil
+	if err = r.storePass(ctx, cleared); err == nil || errors.Is(err, errPassLost) {
+		err = errors.Join(err, r.scrubScratch(ctx))
+	}
+	return err
+}
+
+func isPurge(request *head.Request) bool { return len(request.Edit.Purge.Ranges) > 0 }
+
+func (r *Replica) applyRequest(ctx context.Context, request *head.Request) error {
+	switch {
+	case isPurge(request):
+		return nil
+	case request.Kind == head.KindCopy:
+		return r.copyVersions(ctx, request.Edit.Copy)
+	}
+	return r.partitions.VisitHeads(ctx, keyrange.Set{request.Span}, func(ctx context.Context, view *partition.View, part keyrange.Set) (*partition.View, error) {
+		first := view
+		err := r.engine.RunStep(ctx, stepName, func(ctx context.Context) error {
+			for code := head.CodeNotApplied; code != head.CodeDone; {
+				result, err := r.partitions.SubmitRequest(ctx, view, &head.Request{Kind: head.KindPurge, BaseRevision: view.Revision, RoutingKey: part[0].Start, Edit: request.Edit})
+				if err != nil {
+					return err
+				}
+				view, code = result.View, result.Code
+			}
+			return nil
+		})
+		if view.Keys.ContainsRange(first.Keys) {
+			view = first
+		}
+		return view, err
+	})
+}
+
+func (r *Replica) runPurges(ctx context.Context, requests block) error {
+	var trims, erasures []head.Purge
+	for _, request := range requests {
+		if purge := request.Edit.Purge; purge.Removal == head.RemovalTrimmed && !(head.HistoryFloor{Pattern: purge.Pattern}).IsErasure() {
+			trims = append(trims, purge)
+		} else if isPurge(request) {
+			erasures = append(erasures, purge)
+		}
+	}
+	remover := removal.NewRemover(r.engine)
+	if len(trims) > 0 {
+		if err := remover.TrimVersions(ctx, trims...); err != nil {
+			return err
+		}
+	}
+	if len(erasures) == 0 {
+		return nil
+	}
+	return remover.EraseVersions(ctx, erasures)
+}
+
+// copyVersions gives each head its versions in order, and serves all heads at once.
+func (r *Replica) copyVersions(ctx context.Context, all head.Copy) error {
+	if slices.ContainsFunc(all.Versions, func(version tree.Entry) bool { return version.Flags&tree.FlagLegacyInsert != 0 }) {
+		if err := r.partitions.Directory.Format.RecordLegacyValues(ctx); err != nil {
+			return err
+		}
+	}
+	starts, err := r.partitions.Directory.ListStarts(ctx, keyrange.Range{})
+	if err != nil {
+		return err
+	}
+	ends := slices.Concat(starts[1:], []string{""})
+	return background.RunParallel(ctx, len(starts), func(ctx context.Context, index int) (err error) {
+		rest := all
+		rest.FirstSequence += uint64(len(all.Versions) - len(tree.SelectEntries(all.Versions, keyrange.Range{Start: starts[index]})))
+		rest.Versions = tree.SelectEntries(all.Versions, keyrange.Range{Start: starts[index], End: ends[index]})
+		for freshness := (partition.Freshness{}); len(rest.Versions) > 0 && err == nil; {
+			err = r.engine.RunStep(ctx, stepName, func(ctx context.Context) error {
+				copiedCount, err := r.copyFirstVersions(ctx, rest, freshness)
+				if rest.Versions, rest.FirstSequence = rest.Versions[copiedCount:], rest.FirstSequence+uint64(copiedCount); copiedCount == 0 {
+					freshness = r.partitions.RequireFresh()
+				}
+				return err
+			})
+		}
+		return err
+	})
+}
+
+// copyFirstVersions sends one request. It returns 0 if that must be sent again, with a newer head.
+func (r *Replica) copyFirstVersions(ctx context.Context, c head.Copy, freshness partition.Freshness) (copiedCount int, err error) {
+	key := c.Versions[0].Key
+	view, err := r.partitions.LoadHead(ctx, key, freshness)
+	if err != nil {
+		return 0, err
+	}
+	var uploadIndexes []int
+	count := 0
+	for size := 0; count < len(c.Versions) && size < maxCopySize && len(uploadIndexes) < maxUploadCount && view.Keys.ContainsKey(c.Versions[count].Key); count++ {
+		if version := &c.Versions[count]; len(version.Value) > r.partitions.Settings.MaxInlineValueSize {
+			uploadIndexes = append(uploadIndexes, count)
+		} else {
+			size += version.GetSize()
+		}
+	}
+	c.Versions = slices.Clone(c.Versions[:count])
+	request := &head.Request{
+		Kind: head.KindCopy, BaseRevision: view.Revision, RoutingKey: key,
+		Span: keyrange.Range{Start: key, End: keyrange.ForKey(c.Versions[count-1].Key).End}, Edit: &head.Edit{Copy: c},
+	}
+	if view.Head.FindOutcome(request).Code == head.CodeDone {
+		return count, nil
+	}
+	err = background.RunParallel(ctx, len(uploadIndexes), func(ctx context.Context, index int) error {
+		return r.partitions.Objects.PutCopiedValue(ctx, view, &c.Versions[uploadIndexes[index]])
+	})
+	if err != nil {
+		return 0, err
+	}
+	switch result, err := r.partitions.SubmitRequest(ctx, view, request); {
+	case err == nil && result.Code == head.CodeDone:
+		return count, nil
+	case err == nil && result.Code == head.CodeOverloaded:
+		_, err = jobs.WaitForMaintenance(ctx, r.partitions, result.View, key, func(current *partition.View) bool {
+			return !current.Head.IsOverloaded(request, r.partitions.Settings)
+		})
+		return 0, err
+	default:
+		return 0, err
+	}
+}

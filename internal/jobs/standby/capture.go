@@ -1,0 +1,222 @@
+package standby
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/nuvola-fleet/ledger/internal/base/background"
+	"github.com/nuvola-fleet/ledger/internal/base/failure"
+	"github.com/nuvola-fleet/ledger/internal/format/head"
+	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
+	"github.com/nuvola-fleet/ledger/internal/format/tree"
+	"github.com/nuvola-fleet/ledger/internal/partition"
+	"github.com/nuvola-fleet/ledger/internal/read"
+)
+
+const (
+	maxBlockSize = 8 << 20
+	// A scan holds back up to maxPendingCount versions, and loads their external values at once.
+	maxPendingCount = 32
+	// maxScanCount bounds the partitions that a capture reads at once.
+	maxScanCount = 128
+)
+
+// errOvertaken means that a removal may have destroyed a part of the captured state. One at a later timestamp does not need that part.
+var errOvertaken = errors.New("a removal has overtaken the capture")
+
+// capture reads the increment of a backup with history: the primary's versions in (since, next.Timestamp].
+type capture struct {
+	*Replica
+	source read.Reader
+	since  uint64
+
+	mutex sync.Mutex
+	next  stagedPass
+	// versions and next.LastBlock are not stored yet, and have size bytes.
+	versions []tree.Entry
+	size     int
+}
+
+// capturePass returns the pass that follows c.pass. If the primary is unchanged, that has the same timestamp.
+func (c *capture) capturePass(ctx context.Context) (stagedPass, error) {
+	c.next = stagedPass{
+		CurrentAt: c.partitions.Settings.GetWallMicros(), NextSequence: c.pass.NextSequence,
+		BlockPrefix: fmt.Sprintf("%s%016x-", c.getBlockPrefix(c.since), c.partitions.Settings.GetRandom()),
+	}
+	c.source.IgnoresFloors = true
+	ranges, err := c.selectTimestamp(ctx)
+	if err != nil || c.next.Timestamp == c.since {
+		return c.next, err
+	}
+	scans, scanContext := errgroup.WithContext(ctx)
+	scans.SetLimit(maxScanCount)
+	for _, keys := range ranges {
+		scans.Go(func() error { return c.captureRange(scanContext, keys) })
+	}
+	err = scans.Wait()
+	c.finishBlock()
+	return c.next, err
+}
+
+// selectTimestamp chooses the primary's last commit. Every timestamp is a consistent state, so this needs no
+// round of the timestamp oracle, which would slow the writers. It returns the ranges of the partitions.
+func (c *capture) selectTimestamp(ctx context.Context) (ranges []keyrange.Range, err error) {
+	c.next.Timestamp = c.since
+	maxClock := uint64(0)
+	err = c.source.Partitions.VisitHeads(ctx, keyrange.Set{copiedKeys}, func(ctx context.Context, view *partition.View, part keyrange.Set) (*partition.View, error) {
+		timestamp, err := c.source.FindMaxCommitTimestamp(ctx, partition.Segment{Keys: part[0], View: view})
+		if view.Head.PurgeClock >= c.since {
+			timestamp = max(timestamp, view.Head.PurgeClock+1)
+		}
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		ranges, c.next.Timestamp, maxClock = append(ranges, part[0].CloneBounds()), max(c.next.Timestamp, timestamp), max(maxClock, view.Clock)
+		return view, err
+	})
+	if err == nil && maxClock < c.since {
+		err = fmt.Errorf("%w: the primary ends at timestamp %d, and the standby at %d; it is an earlier copy of the bucket", failure.ErrInvalidArgument, maxClock, c.since)
+	}
+	return ranges, err
+}
+
+// checkWasPurged advances the clocks of keys first. A purge that it misses then has a PurgeClock at or above the next pass's since.
+func (c *capture) checkWasPurged(ctx context.Context, keys keyrange.Range) (wasPurged bool, err error) {
+	partitions := c.source.Partitions
+	for rest := keys; !rest.IsEmpty() && err == nil; {
+		var view *partition.View
+		if view, err = partitions.LoadHead(ctx, rest.Start, partition.Freshness{}); err == nil {
+			view, err = partitions.AdvanceClock(ctx, view, rest.Start, c.next.Timestamp)
+		}
+		if err != nil {
+			break
+		}
+		if wasPurged = wasPurged || view.Head.PurgeClock >= c.since; view.Keys.End == "" {
+			break
+		}
+		rest.Start = view.Keys.End
+	}
+	return wasPurged, err
+}
+
+func (c *capture) captureRange(ctx context.Context, keys keyrange.Range) error {
+	wasPurged, err := c.checkWasPurged(ctx, keys)
+	if err != nil {
+		return err
+	}
+	scan, s := read.VersionScan{Keys: keys, After: c.since, Timestamp: c.next.Timestamp}, &rangeScan{capture: c}
+	addVersion := s.addVersion
+	var compared *comparison
+	if wasPurged {
+		compared = newComparison(ctx, s, keys)
+		defer compared.stopScan()
+		scan.After, addVersion = 0, compared.addVersion
+	}
+	var addErr error
+	var last tree.Entry
+	visit := func(next tree.Entry) bool {
+		if last.Flags&head.FlagErased != 0 && next.Key != last.Key {
+			addErr = errOvertaken
+		} else {
+			last, addErr = next, addVersion(ctx, next)
+		}
+		return addErr == nil
+	}
+	report, err := c.source.RunVersionScan(read.WithoutValues(ctx), scan, visit)
+	if err != nil || addErr != nil || !visit(tree.Entry{}) {
+		return cmp.Or(addErr, err)
+	}
+	if len(report.Gaps)+len(report.IncompleteKeys) > 0 || report.Floors.GetMinTimestamp(keys, head.FloorFilter{IncludesRecords: true}) > c.next.Timestamp {
+		return errOvertaken
+	}
+	if compared != nil {
+		return compared.finishComparison(ctx, report.Floors)
+	}
+	return nil
+}
+
+// rangeScan collects the new versions of one partition.
+type rangeScan struct {
+	*capture
+	pending []tree.Entry
+}
+
+// addVersion takes the versions in the order of a scan, and then the zero value.
+func (s *rangeScan) addVersion(ctx context.Context, version tree.Entry) error {
+	if version.Timestamp > s.since {
+		s.pending = append(s.pending, version)
+	}
+	if version.Key != "" && len(s.pending) < maxPendingCount {
+		return nil
+	}
+	versions := s.pending
+	s.pending = s.pending[:0]
+	var external []*tree.Entry
+	for index := range versions {
+		// The copies do not retain the nodes.
+		version := &versions[index]
+		if version.Key, version.Value = strings.Clone(version.Key), strings.Clone(version.Value); version.Flags&tree.FlagExternal != 0 {
+			external = append(external, version)
+		}
+	}
+	err := background.RunParallel(ctx, len(external), func(ctx context.Context, index int) (err error) {
+		external[index].Value, err = s.source.Partitions.Objects.GetValue(ctx, external[index])
+		if external[index].Flags &^= tree.FlagExternal; errors.Is(err, head.ErrValueReclaimed) {
+			return errOvertaken
+		}
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	return s.addVersions(ctx, versions)
+}
+
+func (c *capture) addVersions(ctx context.Context, versions []tree.Entry) error {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for _, version := range versions {
+		if err := c.storeFullBlock(ctx); err != nil {
+			return err
+		}
+		c.versions, c.size = append(c.versions, version), c.size+version.GetSize()
+	}
+	return nil
+}
+
+func (c *capture) addRequest(ctx context.Context, request *head.Request) error {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	err := c.storeFullBlock(ctx)
+	c.next.LastBlock = append(c.next.LastBlock, request)
+	for _, keys := range request.Edit.Purge.Ranges {
+		c.size += len(keys.Start) + len(keys.End)
+	}
+	return err
+}
+
+func (c *capture) storeFullBlock(ctx context.Context) error {
+	if c.size < maxBlockSize {
+		return nil
+	}
+	c.finishBlock()
+	name, body := c.next.getBlockName(c.next.BlockCount), sealPayload(c.next.LastBlock.putBlock)
+	c.next.BlockCount, c.next.LastBlock = c.next.BlockCount+1, nil
+	return c.partitions.Store.CreateObject(ctx, name, body)
+}
+
+// finishBlock numbers the versions of the block. Those of one key are in order, within it and across blocks.
+func (c *capture) finishBlock() {
+	if len(c.versions) > 0 {
+		slices.SortStableFunc(c.versions, func(first, second tree.Entry) int { return strings.Compare(first.Key, second.Key) })
+		copied := head.Copy{Versions: c.versions, FirstSequence: c.next.NextSequence, CompleteSequence: c.next.NextSequence}
+		c.next.LastBlock = append(c.next.LastBlock, &head.Request{Kind: head.KindCopy, Edit: &head.Edit{Copy: copied}})
+	}
+	c.next.NextSequence, c.versions, c.size = c.next.NextSequence+uint64(len(c.versions)), nil, 0
+}

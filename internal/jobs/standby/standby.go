@@ -1,0 +1,320 @@
+// Package standby keeps a database in a second store current, and promotes it. A pass copies one increment
+// of the primary: it captures that as requests for the standby's heads, stages them, applies them and publishes a checkpoint.
+//
+// Invariants:
+//   - One conditional PUT stages a pass. It succeeds only if the previous pass is completely applied and no promotion has sealed that.
+//   - Only staged requests reach the heads, and each takes effect once. Any process can therefore finish any pass, at any later time.
+//   - A checkpoint is published only when all heads have its versions and history floors. Readers see no later version.
+//   - A promotion seals the last staged pass and finishes it. A paused process can then only repeat what has been applied.
+//
+// None of them depends on a clock, or on which process is active.
+package standby
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/nuvola-fleet/ledger/internal/base/atomicmax"
+	"github.com/nuvola-fleet/ledger/internal/base/background"
+	"github.com/nuvola-fleet/ledger/internal/base/failure"
+	"github.com/nuvola-fleet/ledger/internal/base/telemetry"
+	"github.com/nuvola-fleet/ledger/internal/engine"
+	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
+	"github.com/nuvola-fleet/ledger/internal/jobs"
+	"github.com/nuvola-fleet/ledger/internal/jobs/removal"
+	"github.com/nuvola-fleet/ledger/internal/partition"
+	"github.com/nuvola-fleet/ledger/internal/partition/bulk"
+	"github.com/nuvola-fleet/ledger/internal/partition/directory"
+	"github.com/nuvola-fleet/ledger/internal/storeio"
+)
+
+const (
+	// passInterval is the time from the start of a pass to that of the next. Each reads every head of the primary.
+	passInterval = time.Second
+	// A passive process takes over once the checkpoint has not changed for takeoverTimeout.
+	takeoverTimeout = 2500 * time.Millisecond
+	// protectionInterval is how often a process moves its protection against retention policies up to the checkpoint.
+	protectionInterval = time.Minute
+	// maxCaptureCount bounds the captures of one pass that removals overtake.
+	maxCaptureCount = 32
+	stepName        = "standby_step"
+)
+
+// copiedKeys are all keys but those of dedicated status objects.
+var copiedKeys = keyrange.Range{Start: keyrange.ErasureNamespace}
+
+// errPassLost means that another process has staged or sealed a pass first.
+var errPassLost = errors.New("another process has changed the pass")
+
+// Replica is one process's access to a standby. It is not safe for concurrent use.
+type Replica struct {
+	engine     *engine.Engine
+	partitions *partition.Manager
+	// pass is the staged pass as it was last read or written.
+	pass stagedPass
+}
+
+// OpenReplica returns failure.ErrInvalidArgument unless the database of e is a standby.
+func OpenReplica(e *engine.Engine) (*Replica, error) {
+	partitions := e.GetReader().Partitions
+	if partitions.Directory.Standby == nil {
+		return nil, fmt.Errorf("%w: the store holds a database that is not a standby, or has been promoted", failure.ErrInvalidArgument)
+	}
+	return &Replica{engine: e, partitions: partitions}, nil
+}
+
+// PrepareDatabase makes load a standby. It must precede the creation of the database.
+func PrepareDatabase(ctx context.Context, load bulk.Load, first directory.Checkpoint) error {
+	if err := load.Client.CreateObject(ctx, getPassName(load.GetNames()), stagedPass{Timestamp: first.Timestamp}.encodePass()); err != nil {
+		return err
+	}
+	_, err := directory.GetCheckpointObject(load.Client, load.GetNames()).UpdateItems(ctx, func(stored []directory.Checkpoint) []directory.Checkpoint {
+		return append(stored, first)[:1]
+	})
+	return err
+}
+
+func (r *Replica) getNames() storeio.Names { return r.partitions.Directory.Names }
+
+// LoadCheckpoint returns the stored checkpoint.
+func (r *Replica) LoadCheckpoint(ctx context.Context) (directory.Checkpoint, error) {
+	return directory.LoadCheckpoint(ctx, r.partitions.Store, r.getNames())
+}
+
+func (r *Replica) updateCheckpoint(ctx context.Context, change func(*directory.Checkpoint)) error {
+	_, err := directory.GetCheckpointObject(r.partitions.Store, r.getNames()).UpdateItems(ctx, func(stored []directory.Checkpoint) []directory.Checkpoint {
+		changed := slices.Clone(stored)
+		if len(changed) > 0 && !changed[0].IsPromoted {
+			change(&changed[0])
+		}
+		return changed
+	})
+	return err
+}
+
+// CheckPrimary returns failure.ErrInvalidArgument unless the standby is a copy of primary.
+func (r *Replica) CheckPrimary(ctx context.Context, primary *engine.Engine) error {
+	checkpoint, err := r.LoadCheckpoint(ctx)
+	if id := primary.GetReader().Partitions.Directory.Names.ID; err == nil && id != checkpoint.Primary {
+		err = fmt.Errorf("%w: the standby is a copy of database %x, and the primary is database %x", failure.ErrInvalidArgument, checkpoint.Primary, id)
+	}
+	return err
+}
+
+// FollowPrimary runs passes until ctx ends, or until a promotion, which gives nil. It retries after transient errors.
+func (r *Replica) FollowPrimary(ctx context.Context, primary *engine.Engine, onCheckpoint func(directory.Checkpoint)) error {
+	ctx, cancel := context.WithCancelCause(ctx)
+	f := &follower{Replica: r, primary: primary}
+	defer r.partitions.Telemetry.ObserveGauge(telemetry.StandbyLag, "", f.getLagSeconds)()
+	watched := make(chan struct{})
+	go func() {
+		defer close(watched)
+		cancel(f.watchCheckpoint(ctx, onCheckpoint))
+	}()
+	cancel(f.runPasses(ctx))
+	if <-watched; errors.Is(context.Cause(ctx), directory.ErrPromoted) {
+		return nil
+	}
+	return context.Cause(ctx)
+}
+
+// follower is one call of FollowPrimary.
+type follower struct {
+	*Replica
+	primary *engine.Engine
+	// currentAt is the highest Checkpoint.CurrentAt that was read.
+	currentAt   atomicmax.Uint64
+	protection  *removal.Protection
+	protectedAt time.Time
+}
+
+func (f *follower) getLagSeconds() float64 {
+	now := f.partitions.Settings.GetWallMicros()
+	if currentAt := f.currentAt.GetValue(); currentAt != 0 && currentAt < now {
+		return float64(now-currentAt) / 1e6
+	}
+	return 0
+}
+
+// watchCheckpoint notices a promotion even while a pass waits for an unreachable primary.
+func (f *follower) watchCheckpoint(ctx context.Context, onCheckpoint func(directory.Checkpoint)) (err error) {
+	for ; err == nil; err = background.SleepFor(ctx, passInterval/4) {
+		checkpoint, err := f.LoadCheckpoint(ctx)
+		if checkpoint.IsPromoted {
+			return directory.ErrPromoted
+		}
+		if f.currentAt.RaiseValue(checkpoint.CurrentAt); err == nil && onCheckpoint != nil {
+			onCheckpoint(checkpoint)
+		}
+	}
+	return err
+}
+
+func (f *follower) runPasses(ctx context.Context) (err error) {
+	defer f.replaceProtection(ctx, nil)
+	for isFinished := false; ctx.Err() == nil; isFinished = err == nil {
+		startedAt := time.Now()
+		if !isFinished {
+			err = f.finishStagedPass(ctx)
+		}
+		if err == nil && f.pass.IsSealed {
+			return directory.ErrPromoted
+		}
+		if err == nil {
+			err = f.moveProtection(ctx)
+		}
+		if err == nil {
+			_, err = f.runPass(ctx, f.primary)
+		}
+		switch {
+		case errors.Is(err, errPassLost):
+			f.waitUntilStalled(ctx)
+		case errors.Is(err, failure.ErrRetryable):
+			f.partitions.Telemetry.ReportFailure(ctx, "replicate", err)
+		case err != nil:
+			return err
+		}
+		_ = background.SleepFor(ctx, passInterval-time.Since(startedAt)) // The loop ends with ctx.
+	}
+	return ctx.Err()
+}
+
+// waitUntilStalled leaves the work to the process that has won a pass, for as long as that publishes checkpoints.
+func (f *follower) waitUntilStalled(ctx context.Context) {
+	f.replaceProtection(ctx, nil)
+	for seen, seenAt := f.currentAt.GetValue(), time.Now(); time.Since(seenAt) < takeoverTimeout && background.SleepFor(ctx, passInterval/4) == nil; {
+		if current := f.currentAt.GetValue(); current != seen {
+			seen, seenAt = current, time.Now()
+		}
+	}
+}
+
+// moveProtection keeps the primary's retention policies from removing versions that the standby still lacks.
+func (f *follower) moveProtection(ctx context.Context) error {
+	if f.protection != nil && time.Since(f.protectedAt) < protectionInterval {
+		return nil
+	}
+	next, err := removal.NewRemover(f.primary).ProtectTimestamp(ctx, keyrange.Set{copiedKeys}, f.pass.Timestamp)
+	if err == nil {
+		f.replaceProtection(ctx, next)
+	}
+	return err
+}
+
+func (f *follower) replaceProtection(ctx context.Context, next *removal.Protection) {
+	if f.protection != nil {
+		f.protection.Release(ctx)
+	}
+	f.protection, f.protectedAt = next, time.Now()
+}
+
+// runPass copies the changes since r.pass, which must be finished. isIdle means that the primary had none.
+func (r *Replica) runPass(ctx context.Context, primary *engine.Engine) (isIdle bool, err error) {
+	var next stagedPass
+	isComplete, err := removal.NewRemover(primary).RepeatPass(ctx, 0, maxCaptureCount, func() (bool, error) {
+		next, err = (&capture{Replica: r, source: primary.GetReader(), since: r.pass.Timestamp}).capturePass(ctx)
+		if errors.Is(err, errOvertaken) {
+			return false, nil
+		}
+		return true, err
+	})
+	switch {
+	case err != nil:
+		return false, err
+	case !isComplete:
+		return false, fmt.Errorf("%w: removals have overtaken %d captures of the primary", failure.ErrRetryable, maxCaptureCount)
+	case next.Timestamp == r.pass.Timestamp:
+		return true, r.publishCheckpoint(ctx, next)
+	}
+	if err := r.storePass(ctx, next); err != nil {
+		if errors.Is(err, errPassLost) && next.BlockCount > 0 {
+			err = errors.Join(err, r.scrubScratch(ctx))
+		}
+		return false, err
+	}
+	return false, r.applyPass(ctx)
+}
+
+func (r *Replica) publishCheckpoint(ctx context.Context, applied stagedPass) error {
+	return r.updateCheckpoint(ctx, func(c *directory.Checkpoint) {
+		if applied.Timestamp >= c.Timestamp {
+			c.Timestamp, c.CurrentAt = applied.Timestamp, max(c.CurrentAt, applied.CurrentAt)
+		}
+	})
+}
+
+// finishStagedPass loads the staged pass, and applies it.
+func (r *Replica) finishStagedPass(ctx context.Context) error {
+	if err := r.loadPass(ctx); err != nil {
+		return err
+	}
+	return r.applyPass(ctx)
+}
+
+// Promote makes the standby an ordinary database. primary must refuse all writes, and loses no commit then.
+// If it is nil, the database keeps the last staged pass. A repetition finishes an interrupted call.
+func (r *Replica) Promote(ctx context.Context, primary *engine.Engine) error {
+	err := errPassLost
+	for errors.Is(err, errPassLost) {
+		if err = r.sealPass(ctx, primary); err == nil {
+			err = r.applyPass(ctx)
+		}
+	}
+	if err != nil {
+		return err
+	}
+	checkpoint, err := r.LoadCheckpoint(ctx)
+	if err != nil {
+		return err
+	}
+	client, timestamp := r.partitions.Store, r.pass.Timestamp
+	steps := []func(context.Context) error{
+		func(ctx context.Context) error {
+			r.partitions.RecordReachedTimestamp(timestamp)
+			return jobs.AdvanceClocks(ctx, r.engine, keyrange.Set{{}}, timestamp)
+		},
+		func(ctx context.Context) error {
+			return directory.StoreOrigin(ctx, client, r.getNames(), directory.Origin{DatabaseID: checkpoint.Primary, Timestamp: timestamp})
+		},
+		func(ctx context.Context) error {
+			// Erasures and sweeps then reclaim what a paused process still uploads.
+			_, err := bulk.RegisterLoad(ctx, client, getScratchNames(r.getNames()).ID)
+			return errors.Join(err, r.scrubScratch(ctx))
+		},
+	}
+	if err := background.RunParallel(ctx, len(steps), func(ctx context.Context, index int) error { return steps[index](ctx) }); err != nil {
+		return err
+	}
+	if err := r.updateCheckpoint(ctx, func(c *directory.Checkpoint) { c.IsPromoted, c.IsLossless = true, r.pass.IsLossless }); err != nil {
+		return err
+	}
+	return r.partitions.Directory.Standby.RecordPromotion(ctx)
+}
+
+// sealPass first catches up with primary, unless that is nil.
+func (r *Replica) sealPass(ctx context.Context, primary *engine.Engine) error {
+	if err := r.loadPass(ctx); err != nil || r.pass.IsSealed {
+		return err
+	}
+	if primary != nil {
+		err := r.applyPass(ctx)
+		if err == nil {
+			_, err = r.runPass(ctx, primary)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	sealed := r.pass
+	sealed.IsSealed, sealed.IsLossless = true, primary != nil
+	return r.storePass(ctx, sealed)
+}
+
+// IsSealed reports whether a promotion has begun, so that it no longer needs the primary.
+func (r *Replica) IsSealed(ctx context.Context) (bool, error) {
+	err := r.loadPass(ctx)
+	return r.pass.IsSealed, err
+}
