@@ -17,7 +17,7 @@ const (
 	// newPieceRatio replaces splitRatio for a new piece of an owned head, whose share the sample may have underestimated.
 	newPieceRatio = 1.2
 	// onlyHeadRatio replaces it for the only head of a namespace, if its writer is overloaded.
-	onlyHeadRatio = 0.25
+	onlyHeadRatio = 0.075
 	// At saturationRatio times the target, an owner needs most of a core.
 	saturationRatio = 3
 	// racingDelayRate is the delayRate of racing writers on the reference store.

@@ -47,6 +47,7 @@ type Client struct {
 	// uploadSize is the bytes of the PUTs in flight.
 	uploadSize atomic.Int64
 	uploadRate uploadRate
+	polls      pollStatistics
 	// isUnverified means that the last ProbeFalseConditions failed.
 	isUnverified atomic.Bool
 	writeGate    atomic.Pointer[WriteGate]

@@ -30,15 +30,15 @@ type exchange struct {
 	step   telemetry.OpenStep
 	// requestContext outlives the operation, because cancelling an HTTP/1
 	// request closes its connection.
-	requestContext   context.Context
-	cancel           context.CancelFunc
-	replies          chan reply
-	outstandingCount int
-	timer            *time.Timer
-	hedgeDelay       time.Duration
-	failureCount     int
-	lastError        error
-	sentAt           time.Time
+	requestContext                        context.Context
+	cancel                                context.CancelFunc
+	replies                               chan reply
+	outstandingCount, outstandingPutCount int
+	timer                                 *time.Timer
+	hedgeDelay                            time.Duration
+	failureCount                          int
+	lastError                             error
+	sentAt                                time.Time
 	// overloadAt is when the lack of any reply becomes an overload signal. Like a policy.Timeout, it is no sooner on a fast store.
 	overloadAt    time.Time
 	overloadDelay time.Duration
@@ -179,7 +179,12 @@ func (x *exchange) receiveReply(ctx context.Context, interrupt <-chan time.Time)
 		}
 		select {
 		case result = <-x.replies:
-			x.outstandingCount--
+			if x.outstandingCount--; result.isPut {
+				x.outstandingPutCount--
+			}
+			if errors.Is(result.err, objectstore.ErrConcurrentWrite) && x.outstandingPutCount > 0 {
+				continue // It has probably raced with another copy, whose reply is still to come.
+			}
 			if result.err == nil && !result.isPut {
 				if x.isUnconfirmedEmpty(result.object) {
 					if x.rejection == nil {

@@ -62,6 +62,7 @@ func (c *Client) VisitObjects(ctx context.Context, prefix string, visit func(obj
 
 func (x *exchange) sendPut(body []byte, expectedETag objectstore.ETag) {
 	x.unrejectedPutCount++
+	x.outstandingPutCount++
 	x.client.uploadSize.Add(int64(len(body)))
 	x.sendRequest(telemetry.StorePut, &x.client.putLatency, func(ctx context.Context) reply {
 		defer x.client.uploadSize.Add(-int64(len(body)))

@@ -8,8 +8,7 @@ import (
 	"time"
 
 	"github.com/nuvola-fleet/ledger/internal/base/failure"
-	"github.com/nuvola-fleet/ledger/internal/overload"
-	"github.com/nuvola-fleet/ledger/internal/policy"
+	"github.com/nuvola-fleet/ledger/internal/base/telemetry"
 	"github.com/nuvola-fleet/ledger/objectstore"
 )
 
@@ -18,6 +17,8 @@ type Swap struct {
 	Name         string
 	Body         []byte
 	ExpectedETag objectstore.ETag
+	// Budget is what the swap may cost, in PUTs. What exceeds 1 buys copies of the PUT and GETs beside them, unless the store or the instance is overloaded.
+	Budget float64
 	// PollsObject sends up to policy.MaxSwapPollCount GETs without waiting for the PUT's reply.
 	// That shortens a lost race, or a lost reply, by up to one round trip.
 	PollsObject bool
@@ -42,16 +43,16 @@ func (c *Client) SwapObject(ctx context.Context, swap Swap) (current objectstore
 	x := c.startExchange(ctx, swap.Name, c.selectPutLatency().getHedgeDelay(len(swap.Body)))
 	defer x.finishExchange()
 	x.isShared = x.isShared || swap.IsShared
+	plan, pollsOwnPut := c.planSwap(&swap)
 	var poll <-chan time.Time
-	pollInterval := c.GetDelay(policy.Interval(c.Settings.SwapPollInterval))
-	if swap.PollsObject && swap.ReportAccepted == nil && pollInterval > 0 && c.maySpeculate(swap.Name) {
-		poll = time.After(pollInterval / 5) // Another writer's PUT has often been applied already.
+	if plan.PollCount > 0 {
+		poll = time.After(plan.PollInterval / 5) // Another writer's PUT has often been applied already.
 	}
 	pollCount, refusedCount := 0, 0
-	if swap.DuplicatesPut && c.Settings.DuplicateDelay != 0 && c.maySpeculate(swap.Name) && c.Overload.TakeToken(overload.PriorityRead, 1) {
+	for range plan.CopyCount {
 		x.sendPut(swap.Body, swap.ExpectedETag)
 	}
-	x.sendPut(swap.Body, swap.ExpectedETag)
+	c.Telemetry.AddCount(telemetry.StoreCopy, plan.CopyCount-1)
 	var refusedAt time.Time
 	for isRefused := false; ; {
 		result, isDue, err := x.receiveReply(ctx, poll)
@@ -69,12 +70,15 @@ func (c *Client) SwapObject(ctx context.Context, swap Swap) (current objectstore
 			}
 		case errors.Is(result.err, errInterrupted):
 			x.sendGet(swap.ExpectedETag)
-			if pollCount++; pollCount < policy.MaxSwapPollCount {
-				poll = time.After(pollInterval)
+			if pollCount++; pollCount < plan.PollCount {
+				poll = time.After(plan.PollInterval)
 			}
 		case result.isPut && result.err == nil:
 			if swap.ReportAccepted != nil {
 				swap.ReportAccepted()
+			}
+			if pollsOwnPut {
+				c.polls.recordSwap(false)
 			}
 			return result.object, true, nil
 		case result.isPut:
@@ -86,7 +90,10 @@ func (c *Client) SwapObject(ctx context.Context, swap Swap) (current objectstore
 			x.timer.Reset(c.getLatency.getHedgeDelay(0))
 			x.sendGet(swap.ExpectedETag)
 		case result.err == nil && result.object.ETag != swap.ExpectedETag:
-			return result.object, bytes.Equal(result.object.Body, swap.Body), nil
+			if isOwn = bytes.Equal(result.object.Body, swap.Body); pollsOwnPut {
+				c.polls.recordSwap(true)
+			}
+			return result.object, isOwn, nil
 		case errors.Is(result.err, objectstore.ErrNotFound) && swap.ExpectedETag != objectstore.NoETag:
 			return current, false, NewMissingObjectError(swap.Name)
 		case isRefused && swap.ExpectedETag != objectstore.NoETag && !result.sentAt.Before(refusedAt):

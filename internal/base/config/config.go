@@ -116,6 +116,9 @@ type Config struct {
 	CoarseLeafCount uint64
 	// TargetDemand is the write requests per second that an owned head should stay below. See package layout.
 	TargetDemand float64
+	// WritesPerPut is how many Prewrites and Commits pay for one PUT of an owned head. A head with more per revision sends
+	// copies of its PUTs, and GETs beside them. Zero disables those. See journal/put-copies.md.
+	WritesPerPut float64
 	// LayoutWindow is the time over which a head averages a low rate. The delays of splits and merges are multiples of it.
 	LayoutWindow time.Duration
 	// MaxResolveDelay is how long an owner waits for a PUT that can carry a Resolve.
@@ -191,7 +194,8 @@ func NewConfig() *Config {
 		MinReplicaReadRate: 40,
 		SlicePlanInterval:  2 * time.Second,
 		CoarseLeafCount:    2048,
-		TargetDemand:       120,
+		TargetDemand:       400,
+		WritesPerPut:       3.6,
 		LayoutWindow:       8 * time.Second,
 		MaxResolveDelay:    time.Minute,
 		DirectoryPageSize:  2048,

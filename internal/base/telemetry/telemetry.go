@@ -28,6 +28,7 @@ const (
 	StorePut
 	StoreList
 	StoreHedge
+	StoreCopy
 	StoreError
 	StoreConflict
 	HeadPut
@@ -112,7 +113,7 @@ const (
 // counterNames has the form "metric:type". Each metric is one instrument, with type as an attribute.
 var counterNames = [counterCount]string{
 	StoreGet: "store.requests:get", StorePut: "store.requests:put", StoreList: "store.requests:list",
-	StoreHedge: "store.events:hedge", StoreError: "store.events:error", StoreConflict: "store.events:conflict",
+	StoreHedge: "store.events:hedge", StoreCopy: "store.events:copy", StoreError: "store.events:error", StoreConflict: "store.events:conflict",
 	HeadPut: "head.writes:put", HeadRequest: "head.writes:request", HeadPutTime: "head.time:put", HeadQueueTime: "head.time:queue", HeadBytesWritten: "head.io:written",
 	AdmissionRefused: "admission:refused",
 	CacheHeadHit:     "cache.lookups:head_hit", CacheHeadMiss: "cache.lookups:head_miss",

@@ -49,7 +49,7 @@ func (h machineHost) PrepareRevision(next *head.Head) {
 func (t *Table) putRevision(ctx context.Context, batch *machine.Batch) (result machine.PutResult) {
 	base, plan, heads := batch.Base, batch.Plan, t.deps.Heads
 	swap := storeio.Swap{
-		Name: heads.GetName(base.Keys.Start), Body: plan.Body, ExpectedETag: base.ETag,
+		Name: heads.GetName(base.Keys.Start), Body: plan.Body, ExpectedETag: base.ETag, Budget: plan.Budget,
 		IsShared: plan.IsShared, PollsObject: plan.PollsObject, DuplicatesPut: plan.DuplicatesPut, DuplicatesGet: plan.DuplicatesGet,
 	}
 	if plan.NeedsAcceptance {

@@ -98,6 +98,7 @@ func drawThresholds(r Random, c *config.Config) {
 	}
 	c.MaxResolveDelay = DrawElement(r, 100*millisecond, 2*time.Second, c.MaxResolveDelay)
 	c.CompactionLeafCount = DrawElement(r, 1, 1, c.CompactionLeafCount)
+	c.WritesPerPut = c.DuplicateDelay.Seconds() // 0 disables copies, and the other values give most PUTs some.
 	c.TargetDemand = DrawElement(r, 0.01, 0.01, 0.3, 8, c.TargetDemand)
 	c.LayoutWindow = DrawElement(r, 300*millisecond, time.Second, c.LayoutWindow)
 	c.CoarseLeafCount = DrawElement(r, 0, 1, c.CoarseLeafCount)

@@ -12,7 +12,7 @@
 //  7. Store that revision with one conditional PUT (put.go).
 //
 // Invariants:
-//   - One Action runs at a time, so an instance has at most one PUT of a head in flight.
+//   - One Action runs at a time, so an instance has at most one revision of a head in flight.
 //   - No PUT settles a request. The next round does, so a success, a lost race and a lost reply take the same path.
 //   - A request is rejected without a stored result only if no copy of it may apply (delivery.Pending.MayApply).
 //   - Only the running Action, and the event that ends it, change a queued delivery.Pending.
@@ -105,6 +105,8 @@ type Machine struct {
 	confirmations []*Confirmation
 	// hasContentionMarker means that the next revision turns combining on.
 	hasContentionMarker bool
+	// meanWriteCount is that of the forwarded Prewrites and Commits in recent PUTs.
+	meanWriteCount float64
 }
 
 // busyPeriod is the state that ends when the queue becomes empty, so that an idle Machine retains no revision or node.

@@ -19,6 +19,8 @@ type PutPlan struct {
 	Requests []*delivery.Pending
 	// These have the meaning of their namesakes in storeio.Swap.
 	IsShared, PollsObject, DuplicatesPut, DuplicatesGet bool
+	// Budget is storeio.Swap.Budget.
+	Budget float64
 	// NeedsAcceptance means that a Confirmation waits for PutResult.IsAccepted.
 	NeedsAcceptance bool
 
@@ -77,12 +79,33 @@ func (b *Batch) planSpeculation(next *head.Head, plan *PutPlan) {
 	}
 }
 
+// budgetRevisionCount is about how many revisions Machine.meanWriteCount weights. A budget that followed
+// each batch would often fall to one PUT, and those revisions would be the slowest percent.
+const budgetRevisionCount = 16
+
+// earnBudget returns the budget of a PUT that carries requests. The budgets of a head sum to at
+// most one PUT for each WritesPerPut writes to its owner, whatever the layout and the store's latency.
+func (m *Machine) earnBudget(requests []*delivery.Pending) float64 {
+	writeCount := 0.0
+	for _, p := range requests {
+		if p.IsForwarded && (p.Request.Kind == head.KindPrewrite || p.Request.Kind == head.KindCommit) {
+			writeCount++
+		}
+	}
+	m.meanWriteCount += (writeCount - m.meanWriteCount) / budgetRevisionCount
+	if writeCount == 0 || m.hasLostRace || m.env.Settings.WritesPerPut == 0 {
+		return 0
+	}
+	return m.meanWriteCount / m.env.Settings.WritesPerPut
+}
+
 // beginPut is the last step before the batch's revision can become visible.
 func (m *Machine) beginPut() Action {
 	m.batch.confirmations, m.confirmations = m.confirmations, nil
 	for _, c := range m.batch.confirmations {
 		c.Base, m.batch.Plan.NeedsAcceptance = m.batch.Base, true
 	}
+	m.batch.Plan.Budget = m.earnBudget(m.batch.Plan.Requests)
 	m.hasContentionMarker = m.hasContentionMarker && !m.batch.startsCombining
 	return Put{m.batch}
 }

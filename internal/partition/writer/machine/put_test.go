@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/nuvola-fleet/ledger/internal/base/failure"
+	"github.com/nuvola-fleet/ledger/internal/delivery"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/objectstore"
 )
@@ -158,4 +159,24 @@ func TestRequestAtIdleTimeoutPreventsStop(t *testing.T) {
 	s.completePut(s.enqueueAdd("key"))
 	s.expireSleep()
 	requireAction[Stop](s)
+}
+
+func TestOnlyForwardedWritesEarnBudget(t *testing.T) {
+	const revisionCount, batchSize = 4 * budgetRevisionCount, 12
+	for _, isForwarded := range []bool{false, true} {
+		s, totalBudget := newScript(t), 0.0
+		for range revisionCount {
+			var requests []*delivery.Pending
+			for range batchSize {
+				p := s.makeRequest(head.KindCommit, head.OperationPut, "key")
+				p.IsForwarded, requests = isForwarded, append(requests, p)
+			}
+			s.EnqueueRequests(s.now, s.stored, requests...)
+			totalBudget += s.requirePut(requests...).Plan.Budget
+			s.completePut(requests...)
+		}
+		if share := totalBudget * s.env.Settings.WritesPerPut / (revisionCount * batchSize); share > 1 || isForwarded && share < 0.7 || !isForwarded && share != 0 {
+			t.Errorf("isForwarded=%t: the budgets sum to %v of the limit", isForwarded, share)
+		}
+	}
 }

@@ -23,7 +23,7 @@ type script struct {
 	action Action
 	// stored is the current revision in the store.
 	stored       *delivery.View
-	requestCount byte
+	requestCount uint16
 }
 
 func newScript(t *testing.T) *script {
@@ -56,7 +56,7 @@ func (s *script) OrderRequests(_ time.Time, _ *delivery.View, requests []*delive
 // makeRequest returns a request of a new attempt that applies operation to key.
 func (s *script) makeRequest(kind head.RequestKind, operation head.Operation, key string) *delivery.Pending {
 	s.requestCount++
-	attempt := head.Attempt{ID: tree.TransactionID{s.requestCount}, PrimaryKey: key, BaseRevision: s.stored.Revision}
+	attempt := head.Attempt{ID: tree.TransactionID{byte(s.requestCount), byte(s.requestCount >> 8)}, PrimaryKey: key, BaseRevision: s.stored.Revision}
 	p := delivery.NewPending(&head.Request{
 		Kind: kind, ID: uint64(s.requestCount), BaseRevision: s.stored.Revision, RoutingKey: key, Span: keyrange.ForKey(key), Owner: head.Owner{Attempt: attempt},
 		Writes: []head.Write{{Operation: operation, Key: key, Delta: 1, Maximum: 100}}, MaxTimestamp: head.MaxTimestamp,

@@ -1,0 +1,38 @@
+package policy
+
+import "time"
+
+// The measurements behind this file are in journal/put-copies.md.
+
+const (
+	// getPrice is that of a GET in PUTs.
+	getPrice = 0.08
+	// Fewer than minPollCount GETs seldom precede the PUT's reply. Most GETs download the head, which limits their count.
+	minPollCount, maxPollCount = 3, 8
+	// A store that answers a PUT long after its effect gains little from copies beyond maxPolledCopyCount.
+	maxPolledCopyCount, maxCopyCount = 3, 4
+	// MaxSpeculationSize is that of the largest head whose PUT gets copies and polls. A larger one has a backlog of flushes or a large intent.
+	MaxSpeculationSize = 256 << 10
+	// Polls pay while they precede the PUT's reply in MinPollWinShare of the swaps. Otherwise one swap in PollProbeInterval has them.
+	MinPollWinShare, PollProbeInterval = 0.125, 16
+)
+
+// Speculation is the store requests of one swap.
+type Speculation struct {
+	// CopyCount concurrent PUTs have the same body and condition.
+	CopyCount int
+	// PollCount GETs follow, PollInterval apart.
+	PollCount    int
+	PollInterval time.Duration
+}
+
+// PlanSpeculation returns the fastest requests that cost at most budget PUTs, and at least one PUT. roundTrip is the median.
+func PlanSpeculation(budget float64, mayPoll bool, roundTrip time.Duration) Speculation {
+	if pollBudget := minPollCount * getPrice; mayPoll && budget >= 1+pollBudget {
+		copyCount := min(int(budget-pollBudget), maxPolledCopyCount)
+		pollCount := min(max(int((budget-float64(copyCount))/getPrice), minPollCount), maxPollCount)
+		// A later GET seldom returns before the PUT does.
+		return Speculation{copyCount, pollCount, roundTrip * 3 / 5 / time.Duration(pollCount)}
+	}
+	return Speculation{CopyCount: min(max(int(budget), 1), maxCopyCount)}
+}
