@@ -133,3 +133,9 @@ func (h *Heads) RecordRevision(object objectstore.Object, earlier *delivery.View
 	}
 	return view, err
 }
+
+// StoreOwnView is RecordRevision for a revision that this instance has stored, and has decoded already.
+func (h *Heads) StoreOwnView(view *delivery.View) {
+	h.observer.NoticeDecodedHead(view.Head)
+	h.StoreView(view)
+}

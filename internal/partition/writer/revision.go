@@ -2,6 +2,7 @@ package writer
 
 import (
 	"context"
+	"sync"
 	"time"
 
 	"github.com/nuvola-fleet/ledger/internal/base/telemetry"
@@ -11,6 +12,7 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/partition/writer/machine"
 	"github.com/nuvola-fleet/ledger/internal/policy"
 	"github.com/nuvola-fleet/ledger/internal/storeio"
+	"github.com/nuvola-fleet/ledger/objectstore"
 )
 
 // machineHost implements machine.Host.
@@ -55,12 +57,26 @@ func (t *Table) putRevision(ctx context.Context, batch *machine.Batch) (result m
 	if plan.NeedsAcceptance {
 		swap.ReportAccepted = func() { result.IsAccepted = true }
 	}
+	// Decoding its own PUT too keeps a cached head from retaining the payloads of all earlier ones.
+	decodeOwnRevision := sync.OnceValue(func() *delivery.View {
+		decoded, memorySize, err := head.DecodeHead(base.Keys.Start, plan.Body)
+		if err != nil {
+			return nil // RecordRevision reports it.
+		}
+		return delivery.NewView(decoded, objectstore.NoETag, memorySize)
+	})
+	if plan.Budget > 0 { // An owner's PUT seldom loses, and its next one waits for this.
+		t.Tasks.StartRequest(func() { decodeOwnRevision() })
+	}
 	result.Err = runWithTimeout(ctx, func(ctx context.Context) error {
 		sent, sentAt := heads.RequireFresh(), time.Now()
 		object, isOwn, err := t.deps.Store.SwapObject(ctx, swap)
 		t.recordPut(sentAt, plan)
-		if result.IsOwn, result.IsUnapplied = isOwn, storeio.IsUnapplied(err); err == nil {
-			// Decoding its own PUT too keeps a cached head from retaining the payloads of all earlier ones.
+		if result.IsOwn, result.IsUnapplied = isOwn, storeio.IsUnapplied(err); isOwn && decodeOwnRevision() != nil {
+			result.Current = decodeOwnRevision()
+			result.Current.ETag, result.Current.Sequence, result.Current.RequestedAt = object.ETag, sent.Sequence, sentAt
+			heads.StoreOwnView(result.Current)
+		} else if err == nil {
 			result.Current, err = heads.RecordRevision(object, base, sent, sentAt)
 		}
 		return err
