@@ -2,7 +2,7 @@
 
 A `publish` is a Prewrite in a slug head and then a Commit in an org head. Both owners write back to back, so each request first
 waits for the rest of the PUT in flight, and then for its own. The goal is a p99 of 250 ms on real machines for $55,000 a month.
-**No option below reaches it.**
+**No option below reaches it.** [Copies on fewer heads](put-copies.md) later replaced this design.
 
 ## The floor
 

@@ -1,0 +1,66 @@
+# Copies of a busy head's PUT
+
+**Problem.** A publish is a Prewrite and then a Commit. Each waits for the rest of its head's PUT in flight, and then for its own: 165 / 268 ms at p50 / p99, where two
+round trips take 100 / 152. [More heads do not shorten those waits](put-in-flight.md), because a head with 50 writes per second is already written back to back.
+
+**Decision.** Heads take 400 writes per second instead of 120, which by itself saves 41% of the bill. An owner spends that on concurrent **copies** of each PUT, with the same body and
+condition, of which the first to arrive applies. On a store that answers a PUT long after its effect, it also **polls** the head with GETs. The protocol and the format are unchanged.
+
+## The budget
+
+| Rule | Reason |
+| --- | --- |
+| A head spends at most one PUT for each 3.6 Prewrites and Commits that peers forward to it. A GET counts as 0.08 | The bill per write has a bound, whatever the layout. A slower store makes batches larger, but does not raise the requests per second |
+| The budget follows the mean of 16 batches | In the model, a budget from each batch alone added 2 to 12 ms to the p99 |
+| At most four copies, or three and eight polls | A fifth copy gains under 2 ms per PUT. Most polls download the head |
+| None for 2 s after any 503, in an overload of the CPU or the store, after a lost race, or for a head above 256 KiB | They only save time. A large head has a backlog of flushes |
+| None for a PUT that confirms a barrier's release | Only the store's acceptance is evidence, and a GET could end the swap first |
+| Polls stop while they win under an eighth of the swaps. One swap in 16 then probes | With late PUTs they gain nothing |
+| A 409 is ignored while another copy has no reply | It otherwise caused a retry after 10 ms, and took a token of the overload budget |
+
+Store-only mode forwards nothing, so its requests are unchanged.
+
+MEASUREMENTS
+
+## What else could remove the wait
+
+A queueing model had 400,000 publishes per row, the profiles' latencies and faults, and 2 ms between PUTs. It is `journal/prototypes/put-model.go.txt` in commit `09301000`.
+The cost is in PUTs per second and head, on the standard profile.
+
+| Option | Cost | Standard: p50 / p99, ms | `realistic,late-puts` |
+| --- | --- | --- | --- |
+| One PUT | 19 | 162 / 261 | 164 / 279 |
+| A GET every 5 ms beside it | 38 | 138 / 226 | 164 / 276 |
+| A create-only log slot every 25 ms; every 15 ms | 40; 67 | 134 / 203; 130 / 202 | 136 / 229; 133 / 225 |
+| The next PUT after 35 ms, with a predicted ETag; after 15 ms | 31; 71 | 146 / 244; 146 / 238 | 149 / 242; 151 / 236 |
+| Two copies | 43 | 147 / 236 | 130 / 211 |
+| Two copies, a GET every 10 ms | 58 | 125 / 197 | 130 / 209 |
+| Two copies of a log slot every 35 ms; every 25 ms | 58; 81 | 131 / 196; 123 / 182 | 119 / 182; 111 / 169 |
+| Two copies, the next after 35 ms with a predicted ETag | 61 | 128 / 196 | 121 / 185 |
+| Three copies | 66 | 142 / 229 | 114 / 186 |
+| **Three copies, a GET every 10 ms** | 87 | 118 / 186 | 114 / 183 |
+| Four copies on the index's heads and two on the orgs', a GET every 10 ms | 115 and 58 | 120 / 189 | 117 / 187 |
+| Four copies, a GET every 3 ms | 144 | 104 / 154 | 104 / 165 |
+
+- **Log slots** cannot beat two whole round trips, and a slot counts only once all earlier ones exist. At equal cost they match copies on the standard profile, and gain about 14 ms at p99 with late PUTs.
+  They need a new format, a second GET for each strong read, and the reclamation of 30 objects per second and head without DELETE. Not built.
+- **A predicted ETag** is safe, because a wrong one only fails the condition. But a PUT that overtakes its predecessor fails, and so do all behind it, so a shorter interval gains nothing.
+  With two copies it equals the log slots. It needs ETags that are MD5s, and several revisions in flight beside barriers and leases. Not built.
+- **More copies on the index's heads** gain no more than the same count spread over both: the two waits are alike.
+
+## Parallel commit
+
+The prototype is `journal/prototypes/parallel-commit.patch` in commit `09301000`, and applies to `94799d98`. It sends a staged Commit beside the Prewrites, and answers the caller
+once all intents exist. The flip follows in the background. Its figures are from version 0.4 with that patch, at `--scale 0.1` on 32 cores, in three runs each:
+
+| Variant, with heads of 240 writes per second and prototype read leases | `publish` p50 | p99 | Violations |
+| --- | --- | --- | --- |
+| Two copies and polls | 135 to 138 | 214 to 219 | 0 |
+| Parallel commit and two copies | 91 to 92 | 150 to 155 | **32 to 35** |
+
+It is not shipped, although it would gain about 60 ms at p99:
+
+- It acknowledges a commit before the flip, which must be the commit point.
+- A read that meets a staged intent has to ask the status object's owner, or wait. Today no read waits for a writer.
+- Beside read leases, reads missed acknowledged commits. The cause was not examined. The instant of a read of several keys is only approximated, and the simulation did not detect the removal of that rule.
+- It needs a new format, and four more peer calls per commit. In store-only mode it improved only the median, for a 31% higher bill.
