@@ -20,7 +20,18 @@ condition, of which the first to arrive applies. On a store that answers a PUT l
 
 Store-only mode forwards nothing, so its requests are unchanged.
 
-MEASUREMENTS
+## Measurements
+
+`ledger bench fleet --peers --api table --scale 0.1 --warm-up 25s --duration 15s` on 32 idle cores, one run per row, with a budget of one PUT per 3.2 writes. No run had a violation.
+
+| Writes per second and head: target; actual | Copies and polls | Profile | `publish` p50 / p99 | `poll` p99 | $ per month | Busiest instance, % of a core |
+| --- | --- | --- | --- | --- | --- | --- |
+| 120; 100 | No | Standard | 167 / 271 | 114 | 54,000 | 20 |
+| 400; 300 | No | Standard | 172 / 293 | 117 | 31,800 | 26 |
+| 240; 200 | Yes | Standard | 146 / 254 | 124 | 60,200 | 22 |
+| 400; 300 | Yes | Standard | 139 / 232 | 128 | 65,500 | 26 |
+| 240; 200 | Yes | `realistic,late-puts` | 139 / 232 | 124 | 58,200 | 22 |
+| 400; 300 | Yes | `realistic,late-puts` | 126 / 219 | 129 | 62,400 | 26 |
 
 ## What else could remove the wait
 

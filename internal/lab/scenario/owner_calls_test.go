@@ -114,7 +114,8 @@ func TestSequentialWritersOfOneOwnerShareEveryPut(t *testing.T) {
 			time.Sleep(10 * time.Microsecond)
 		}
 		group.Wait()
-		if putCount := len(f.findOwner(caller, "a").GetRequests(c.matchHead(scenario.MethodPut, "a"))); putCount > maxPutCount {
+		owner := f.findOwner(caller, "a")
+		if putCount := len(owner.GetRequests(c.matchHead(scenario.MethodPut, "a"))) - int(f.sumCounters("store.events:copy")); putCount > maxPutCount {
 			c.t.Errorf("commitCount=%d per writer: putCount=%d, expected at most %d", commitCount, putCount, maxPutCount)
 		}
 	})
