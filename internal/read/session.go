@@ -467,7 +467,7 @@ func (s *Session) readKey(ctx context.Context, p *pin, key string) (tree.Entry, 
 }
 
 // mayBeSupersededAppend reports whether view may have a later version than entry, which is from an intent.
-// An earlier release writes an appended key without resolving that intent first.
+// Versions 0.1 to 0.3 wrote appended keys without resolving that intent first.
 func mayBeSupersededAppend(view *partition.View, entry *tree.Entry) bool {
 	_, timestamp, isAppend := head.ParseAppendKey(entry.Key)
 	return isAppend && timestamp == entry.Timestamp && timestamp < view.MaxCommitTimestamp
