@@ -54,6 +54,46 @@ Virtual time, one run each.
 | An owner sleeps until a revision arrives | 11 CPU-seconds in the notifier per 50 s of 1,800 idle heads | The whole test takes 78 s for 1,010 s |
 | Store-only: the PUT that advances a clock past a committed intent resolves it | $29.98 per million commits | $28.00 |
 
+## An ordered feed over 1,500 partitions
+
+A checkpoint takes a read and a PUT in every idle head, and the next one is planned only after it. The feed worked on 256 heads at once, to bound the memory of their views.
+The floor is the settle delay of 400 ms, one GET and the slowest of 1,500 PUTs.
+
+```sh
+go test ./internal/lab/bench -v -run 'TestVirtual$' -args -workload=fleet -peers -scale=0.1 -instances=12 -read-factor=0.02 -records=300000 \
+  -org-partitions=750 -slug-partitions=750 -set MergeDelay=0 -feed-consumers=1 -feed-ordered -warm-up=10s -duration=20s -seed=S
+```
+
+Virtual time, 600 publishes per second. Three figures are seeds 1 to 3. No run had a violation, and the `publish` p99 was 199 to 208 ms in all.
+
+| Version | Lag p50, ms | Lag p99, ms | $ per million commits |
+| --- | --- | --- | --- |
+| Before | 6,866; 6,764; 6,948 | 7,721; 8,238; 9,093 | 15.26; 15.13; 14.71 |
+| A: heads count by the size of their last view, so up to 2,048 small ones are in progress | 885 | 1,228 | 35.49 |
+| A with 256 scans at once instead of 32. Not kept | 876 | 1,134 | 35.44 |
+| A, and B: at most 2,000 PUTs per second | 996; 993; 989 | 1,363; 1,358; 1,377 | 29.41; 29.47; 29.53 |
+| A, B, and C: no read between two checkpoints | 1,101 | 1,608 | 22.86 |
+| B and C, with 256 heads | 7,153 | 8,740 | 13.63 |
+| B, C, and D: one check for erasures per delivery. 256 heads | 1,980 | 2,757 | 18.65 |
+| The same with 512 heads | 1,377 | 2,012 | 20.42 |
+| **The same with 1,024 heads** | 1,220; 1,244; 1,223 | 1,884; 1,901; 1,883 | 21.06; 20.57; 21.05 |
+
+**Wrong guess.** I took the 256 heads for the whole cause, but twice as many gave a fourth of the lag. Changes that are buffered for 2 s need a check for erasures, which took a round trip for each batch of 250.
+A feed that had once fallen behind by 2 s therefore stayed behind (`TestLateBatchesShareOneCheckForErasures`). On real processes, version A with B collapsed in the same way, to a lag of 17 s.
+
+**Real processes show no clear gain.** `ledger bench fleet` had 12 instances, `--load-factor 0.3` and otherwise the flags above, on 32 cores that other work kept at a load of 75 to 144. Both versions ran at the same time, with seeds 1 to 3.
+
+| Version | Lag p99, ms | `publish` p99, ms |
+| --- | --- | --- |
+| Before | 3,681; 5,125; 4,769 | 271; 351; 407 |
+| 1,024 heads | 4,293; 4,726; 5,709 | 362; 524; 556 |
+| 2,048 heads | 5,110; 5,279; 5,473 | 476; 584; 589 |
+
+Without spare CPU, the burst of calls only delays other calls. Returning to 256 heads above a scheduling lag of 5 ms did not prevent that, and was removed: its `publish` p99 was 342, 436 and 236 ms against 222, 322 and 204.
+Its lag p99 was 2,295 against 2,808 ms in the run with the lowest load, 40. Nothing has run on an idle machine.
+
+Only a clock that idle heads share would lower the lag, the CPU time and the bill together: see "Checkpoints".
+
 ## Faults found
 
 - A scan that had selected nothing restarted from its first key after a reclaimed node. Found by reading; it now keeps the last key that it passed.

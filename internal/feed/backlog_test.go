@@ -130,3 +130,24 @@ func TestOrderedFeedSkipsIdleTimeBetweenBursts(t *testing.T) {
 		}
 	})
 }
+
+// After the pause, the buffered changes are old enough to have been erased.
+func TestLateBatchesShareOneCheckForErasures(t *testing.T) {
+	const changeCount, maxGetCount = 100, 10
+	synctest.Test(t, func(t *testing.T) {
+		consumer := loadDatabase(t, 1, changeCount).OpenInstance()
+		deliveredCount, initial := 0, consumer.GetRequestCounts()
+		for batch, err := range consumer.FollowChanges(t.Context(), ledger.Query{}, ledger.FeedOptions{MaxChangeCount: 1}) {
+			requireNoError(t, err)
+			if deliveredCount += len(batch.Changes); deliveredCount == 1 {
+				time.Sleep(5 * time.Second)
+				initial = consumer.GetRequestCounts()
+			} else if deliveredCount == changeCount {
+				break
+			}
+		}
+		if getCount := consumer.GetRequestCounts().GetCount - initial.GetCount; getCount > maxGetCount {
+			t.Errorf("getCount=%d for %d batches, expected at most %d", getCount, changeCount-1, maxGetCount)
+		}
+	})
+}

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -113,10 +114,20 @@ func (f *follower) sortForDelivery(changes []tree.Entry) {
 
 // deliverBatches delivers changes, which are in delivery order and lead to next, in at least one batch.
 func (f *follower) deliverBatches(ctx context.Context, changes []tree.Entry, next frontier) error {
+	var checkedAt time.Time
 	for isLast := false; !isLast; {
 		count, err := f.loadBatch(ctx, changes)
 		if err != nil {
 			return err
+		}
+		// One check serves all batches. A round trip for each would keep a feed that has fallen behind from catching up.
+		if changeCount := len(changes); f.mayHaveErasedChanges(checkedAt) {
+			checkedAt = time.Now()
+			if changes, err = f.dropErasedChanges(ctx, changes); err != nil {
+				return err
+			} else if len(changes) < changeCount {
+				continue
+			}
 		}
 		batch := slices.Clone(changes[:count])
 		clear(changes[:count]) // The array would retain the loaded values.

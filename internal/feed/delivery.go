@@ -188,10 +188,6 @@ func (f *follower) deliverChanges(ctx context.Context, isOrdered bool) error {
 func (f *follower) deliverBatch(ctx context.Context, changes []tree.Entry) error {
 	sortChanges(changes)
 	f.recordBatchLag(changes)
-	changes, err := f.dropErasedChanges(ctx, changes)
-	if err != nil {
-		return err
-	}
 	if err := f.reader.LoadValues(ctx, changes, f.options.AcceptsRemovals); err != nil {
 		return err
 	}

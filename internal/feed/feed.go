@@ -92,9 +92,9 @@ type follower struct {
 	required         atomicmax.Uint64
 	requiredWallTime atomic.Uint64
 	// available is the highest timestamp up to which any head could be read.
-	available              atomicmax.Uint64
-	chunks                 chan chunk
-	workerSlots, scanSlots *semaphore.Weighted
+	available            atomicmax.Uint64
+	chunks               chan chunk
+	viewBytes, scanSlots *semaphore.Weighted
 	// refreshes is the last result of planRefreshes.
 	refreshes      atomic.Pointer[[]position]
 	lastProtection atomic.Pointer[protectionRequest]
@@ -145,7 +145,7 @@ func FollowChanges[Timestamp ~uint64](ctx context.Context, reader read.Reader, s
 		options.Cursor, uint64(options.After), options.StartsNow, until, options.IsOrdered, options.CheckpointInterval, options.AcceptsRemovals,
 		cmp.Or(options.MaxChangeCount, defaultMaxChangeCount), options.SplitsTransactions || !options.IsOrdered, options.Name,
 	}}
-	f.chunks, f.workerSlots, f.scanSlots = make(chan chunk), semaphore.NewWeighted(maxWorkerCount), semaphore.NewWeighted(maxScanCount)
+	f.chunks, f.viewBytes, f.scanSlots = make(chan chunk), semaphore.NewWeighted(viewBudget), semaphore.NewWeighted(maxScanCount)
 	f.largeCommits = map[commitID]bool{}
 	f.ceiling.Store(until)
 	f.refreshes.Store(new([]position))
@@ -288,8 +288,10 @@ func (f *follower) planCheckpoint(checkpoint uint64) {
 		// The same PUTs cover the later changes too, as far as the busy heads have passed those.
 		delay := f.reader.Store.GetDelay(policy.FeedSettleDelay)
 		settled := uint64(max(f.reader.Settings.GetWallTime().Add(-delay).UnixMicro(), 0))
-		if !f.options.IsOrdered {
-			delay += policy.GetCheckpointDelay(f.countSegmentsBelow(max(f.pending, settled)))
+		if headCount := f.countSegmentsBelow(max(f.pending, settled)); f.options.IsOrdered {
+			delay = max(delay, time.Duration(headCount)*policy.OrderedFeedPutInterval)
+		} else {
+			delay += policy.GetCheckpointDelay(headCount)
 		}
 		if time.Since(f.pendingAt) < cmp.Or(interval, delay) {
 			return

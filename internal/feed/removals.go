@@ -35,12 +35,15 @@ func (f *follower) addGaps(gaps ...Gap) {
 	}
 }
 
-// dropErasedChanges returns changes without what has been erased while the feed buffered them. An
-// erasure returns ReclaimDelay after its last purge, so changes that were read since then need no check.
+// mayHaveErasedChanges reports whether the buffered changes need dropErasedChanges, which has last begun at checkedAt. An
+// erasure returns ReclaimDelay after its last purge, so changes that were read or checked since then need no check.
+func (f *follower) mayHaveErasedChanges(checkedAt time.Time) bool {
+	delay := f.reader.Settings.ReclaimDelay
+	return time.Since(checkedAt) >= delay && slices.ContainsFunc(f.bufferedReads, func(read bufferedRead) bool { return time.Since(read.readAt) >= delay })
+}
+
+// dropErasedChanges returns changes without what has been erased while the feed buffered them.
 func (f *follower) dropErasedChanges(ctx context.Context, changes []tree.Entry) ([]tree.Entry, error) {
-	if !slices.ContainsFunc(f.bufferedReads, func(read bufferedRead) bool { return time.Since(read.readAt) >= f.reader.Settings.ReclaimDelay }) {
-		return changes, nil
-	}
 	floors, err := f.reader.RecheckChanges(ctx, changes)
 	for err != nil {
 		if err := f.waitForRetry(ctx, err); err != nil {

@@ -1,6 +1,7 @@
 package feed
 
 import (
+	"cmp"
 	"context"
 	"time"
 
@@ -12,8 +13,10 @@ import (
 )
 
 const (
-	// maxWorkerCount bounds the heads that a feed has loaded at once.
-	maxWorkerCount = 256
+	// The views that the workers of a feed have loaded take about viewBudget bytes. Each counts with its last size, within these bounds.
+	viewBudget, minViewSize, maxViewSize = 16 << 20, 16 << 10, 64 << 10
+	// minWideSegmentCount is the count of heads above which a checkpoint finds some of them idle.
+	minWideSegmentCount = 256
 	// maxScanCount bounds the heads whose trees a feed reads at once. They share readAheadSize bytes per tree.
 	maxScanCount  = 32
 	readAheadSize = 16 << 20
@@ -25,6 +28,8 @@ type segment struct {
 	// start and revision identify the last revision read, whose changes the feed has up to timestamp.
 	start               string
 	revision, timestamp uint64
+	// viewSize is the memory size of its view, or 0 before the first read.
+	viewSize int
 	// observed has the intents of that revision that need no further read.
 	observed []tree.TransactionID
 	// isBusy means that the read has found changes, or has left some for the next.
@@ -35,6 +40,11 @@ type segment struct {
 	readAt   time.Time
 	interval time.Duration
 	watch    partition.Watch
+}
+
+// getViewSize returns the share of viewBudget for the next read of s.
+func (s *segment) getViewSize() int64 {
+	return int64(min(max(cmp.Or(s.viewSize, maxViewSize), minViewSize), maxViewSize))
 }
 
 func (f *follower) getIdleInterval(isSubscribed bool) time.Duration {
@@ -69,10 +79,12 @@ func (f *follower) scheduleRead(s *segment, readAt time.Time, lastInterval time.
 func (f *follower) startWorkers(ctx context.Context) {
 	var started []*worker
 	now, required := time.Now(), f.getRequiredTimestamp()
+	// The next checkpoint of a wide ordered feed reads nearly all heads, and no change can be delivered earlier.
+	awaitsCheckpoint := f.options.IsOrdered && len(f.segments) > minWideSegmentCount && f.newest > f.scanned.getMinTimestamp() && f.available.GetValue() < f.ceiling.Load()
 	for _, s := range f.segments {
-		if s.worker == nil && f.isDue(s, now, required) {
+		if isPostponed := awaitsCheckpoint && s.revision != 0 && s.timestamp >= required; s.worker == nil && !isPostponed && f.isDue(s, now, required) {
 			s.watch.Cancel()
-			s.worker, s.readAt = &worker{feed: f, end: s.keys.End, rest: f.scanned.selectRange(s.keys), ceiling: f.ceiling.Load()}, now
+			s.worker, s.readAt = &worker{feed: f, end: s.keys.End, rest: f.scanned.selectRange(s.keys), ceiling: f.ceiling.Load(), viewSize: s.getViewSize()}, now
 			started, f.workerCount = append(started, s.worker), f.workerCount+1
 		}
 	}

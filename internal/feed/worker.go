@@ -40,6 +40,7 @@ type worker struct {
 
 	feed          *follower
 	readAheadSize uint64
+	viewSize      int64
 	end           string
 	// rest has the positions of the keys that follow those of found.
 	rest  frontier
@@ -52,10 +53,10 @@ type worker struct {
 }
 
 func (w *worker) runWorker(ctx context.Context) {
-	if w.feed.workerSlots.Acquire(ctx, 1) != nil {
+	if w.feed.viewBytes.Acquire(ctx, w.viewSize) != nil {
 		return
 	}
-	defer w.feed.workerSlots.Release(1)
+	defer w.feed.viewBytes.Release(w.viewSize)
 	err := w.readChanges(ctx)
 	w.next.isLast, w.next.err = true, err
 	w.sendChunk(ctx)
@@ -100,7 +101,7 @@ func (w *worker) loadView(ctx context.Context, freshness partition.Freshness) (*
 func (w *worker) readHead(ctx context.Context, view *partition.View) error {
 	f, partitions := w.feed, w.feed.reader.Partitions
 	keys := w.getKeys().IntersectRange(keyrange.Range{End: strings.Clone(view.Keys.End)})
-	s := &segment{keys: keys, start: strings.Clone(view.Keys.Start), revision: view.Revision}
+	s := &segment{keys: keys, start: strings.Clone(view.Keys.Start), revision: view.Revision, viewSize: view.MemorySize}
 	available, err := w.selectTimestamp(ctx, view, s)
 	if err != nil {
 		return err

@@ -18,6 +18,8 @@ const (
 
 	// feedPutInterval is the mean time between the PUTs that one feed spends on checkpoints that nobody has asked for.
 	feedPutInterval = 500 * time.Millisecond
+	// OrderedFeedPutInterval is that time in an ordered feed, whose changes wait for the checkpoints. See journal/change-feed.md.
+	OrderedFeedPutInterval = 500 * time.Microsecond
 	// A feed reads feedPollCount idle heads per PollInterval, but each within as many intervals.
 	// Owners read one per PollInterval for it, but each within FeedRefreshInterval.
 	feedPollCount = 8
