@@ -79,7 +79,8 @@ Virtual time, 600 publishes per second. Three figures are seeds 1 to 3. No run h
 | **The same with 1,024 heads** | 1,220; 1,244; 1,223 | 1,884; 1,901; 1,883 | 21.06; 20.57; 21.05 |
 
 **Wrong guess.** I took the 256 heads for the whole cause, but twice as many gave a fourth of the lag. Changes that are buffered for 2 s need a check for erasures, which took a round trip for each batch of 250.
-A feed that had once fallen behind by 2 s therefore stayed behind (`TestLateBatchesShareOneCheckForErasures`). On real processes, version A with B collapsed in the same way, to a lag of 17 s.
+A feed that had once fallen behind by 2 s therefore stayed behind (`TestLateBatchesShareOneCheckForErasures`). That is probably also why version A with B reached a lag of 17 s on six real processes.
+If the shared check takes half as long as its result is valid, each batch gets its own again.
 
 **Real processes show no clear gain.** `ledger bench fleet` had 12 instances, `--load-factor 0.3` and otherwise the flags above, on 32 cores that other work kept at a load of 75 to 144. Both versions ran at the same time, with seeds 1 to 3.
 
@@ -90,7 +91,7 @@ A feed that had once fallen behind by 2 s therefore stayed behind (`TestLateBatc
 | 2,048 heads | 5,110; 5,279; 5,473 | 476; 584; 589 |
 
 Without spare CPU, the burst of calls only delays other calls. Returning to 256 heads above a scheduling lag of 5 ms did not prevent that, and was removed: its `publish` p99 was 342, 436 and 236 ms against 222, 322 and 204.
-Its lag p99 was 2,295 against 2,808 ms in the run with the lowest load, 40. Nothing has run on an idle machine.
+Its lag p99 was 2,295 against 2,808 ms in the run with the lowest load, 40. At a load of 15 to 30, one run each gave a lag p99 of 3,200 ms against 2,865 ms before, and a `publish` p99 of 270 against 199 ms. The busiest instance used half a core, so the cause of that lag is not known.
 
 Only a clock that idle heads share would lower the lag, the CPU time and the bill together: see "Checkpoints".
 

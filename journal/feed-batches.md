@@ -19,6 +19,7 @@ the buffer, the next range of timestamps was 100 ms long and then doubled, so an
 
 Seed 200867 failed again after that. Its feed took 4.5 s for each of seven transactions, with a cache of 4 KiB and a buffer of 1.4 KB, which only tests can set. Every such transaction takes two passes over all nodes,
 so any fixed timeout fails at some backlog. The check now gives such a feed 30 s for each further change. Every other feed still has 30 s in all.
+Seed 211429 failed in about half of its runs for the same reason: its unordered feed steadily delivered 90 batches of 4 changes in 30 s.
 
 ## Appends beside a large transaction
 

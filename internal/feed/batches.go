@@ -114,18 +114,27 @@ func (f *follower) sortForDelivery(changes []tree.Entry) {
 
 // deliverBatches delivers changes, which are in delivery order and lead to next, in at least one batch.
 func (f *follower) deliverBatches(ctx context.Context, changes []tree.Entry, next frontier) error {
-	var checkedAt time.Time
+	checkedAt, checksEachBatch := time.Time{}, false
 	for isLast := false; !isLast; {
 		count, err := f.loadBatch(ctx, changes)
 		if err != nil {
 			return err
 		}
-		// One check serves all batches. A round trip for each would keep a feed that has fallen behind from catching up.
-		if changeCount := len(changes); f.mayHaveErasedChanges(checkedAt) {
-			checkedAt = time.Now()
-			if changes, err = f.dropErasedChanges(ctx, changes); err != nil {
+		if f.mayHaveErasedChanges(checkedAt) {
+			// One check serves all batches, unless it takes so long that its result expires. A round trip for each keeps a late feed late.
+			startedAt, end := time.Now(), len(changes)
+			if checksEachBatch {
+				end = count
+			}
+			kept, err := f.dropErasedChanges(ctx, changes[:end])
+			if err != nil {
 				return err
-			} else if len(changes) < changeCount {
+			}
+			if !checksEachBatch {
+				checkedAt, checksEachBatch = startedAt, time.Since(startedAt) >= f.reader.Settings.ReclaimDelay/2
+			}
+			if len(kept) < end {
+				changes = slices.Delete(changes, len(kept), end)
 				continue
 			}
 		}

@@ -53,8 +53,8 @@ func recordBatches[Change any](ctx context.Context, e *execution, batches iter.S
 			return err
 		}
 		changes := convert(batch.Changes)
-		if e.feedTimer != nil && feed.IsOrdered && response.HasSmallCache && len(changes) > 0 {
-			e.feedTimer.Reset(requiredTimeout) // With a buffer of a few changes, each earlier transaction takes two passes over all nodes.
+		if e.feedTimer != nil && response.HasSmallCache && len(changes) > 0 {
+			e.feedTimer.Reset(requiredTimeout) // With batches of a few changes, any backlog takes round trips in proportion to its size.
 		}
 		response.Batches, response.FeedCursors = append(response.Batches, checker.FeedBatch{Changes: changes, Checkpoint: uint64(batch.Checkpoint)}), []string{batch.Cursor}
 		if len(response.Batches) == feed.Count || slices.ContainsFunc(changes, func(change checker.Entry) bool { return change.Key == feed.LastKey }) {
