@@ -8,8 +8,8 @@ const (
 	// getPrice is that of a GET in PUTs.
 	getPrice = 0.08
 	// Fewer than minPollCount GETs seldom precede the PUT's reply. Most GETs download the head, which limits their count.
-	minPollCount, maxPollCount = 3, 8
-	// A store that answers a PUT long after its effect gains little from copies beyond maxPolledCopyCount.
+	minPollCount, maxPollCount = 3, 10
+	// Beside polls, a third copy gains less than the same cost in polls, and a fourth next to nothing.
 	maxPolledCopyCount, maxCopyCount = 3, 4
 	// MaxSpeculationSize is that of the largest head whose PUT gets copies and polls. A larger one has a backlog of flushes or a large intent.
 	MaxSpeculationSize = 256 << 10
@@ -29,7 +29,7 @@ type Speculation struct {
 // PlanSpeculation returns the fastest requests that cost at most budget PUTs, and at least one PUT. roundTrip is the median.
 func PlanSpeculation(budget float64, mayPoll bool, roundTrip time.Duration) Speculation {
 	if pollBudget := minPollCount * getPrice; mayPoll && budget >= 1+pollBudget {
-		copyCount := min(int(budget-pollBudget), maxPolledCopyCount)
+		copyCount := min(max(min(int(budget-pollBudget), 2), int(budget-maxPollCount*getPrice)), maxPolledCopyCount)
 		pollCount := min(max(int((budget-float64(copyCount))/getPrice), minPollCount), maxPollCount)
 		// A later GET seldom returns before the PUT does.
 		return Speculation{copyCount, pollCount, roundTrip * 3 / 5 / time.Duration(pollCount)}
