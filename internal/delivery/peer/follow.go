@@ -4,8 +4,6 @@ import (
 	"context"
 	"time"
 
-	lru "github.com/hashicorp/golang-lru/v2"
-
 	"github.com/nuvola-fleet/ledger/internal/base/failure"
 	"github.com/nuvola-fleet/ledger/internal/base/telemetry"
 	"github.com/nuvola-fleet/ledger/internal/delivery/peer/slicing"
@@ -20,8 +18,6 @@ type Publisher struct {
 	sliceMaps *SliceMaps
 
 	forwardedLoads forwardedLoads
-	// announcedEdits is by start key.
-	announcedEdits *lru.Cache[string, *announcedEdit]
 }
 
 // sliceQuery is the call of a follower to the owner or the validator.
@@ -96,7 +92,7 @@ func (p *Publisher) serveSlice(ctx context.Context, d *codec.Decoder, e *codec.E
 	e.PutBool(base != nil)
 	intents := head.PutSlice(e, &view.Slice, base, query.bounds)
 	codec.PutList(e, p.encoder.listFinalStatuses(view, intents), head.PutStatus)
-	putNodeChanges(e, p.listNodeChanges(&view.Slice, base, query.bounds))
+	putReplacedNodes(e, &view.Slice, base)
 	return nil
 }
 

@@ -32,6 +32,7 @@ type follower struct {
 	// confirmations shares the calls of strong reads, and reloads those of other reads, by their revision or 0.
 	confirmations *delivery.Fetches[servedView]
 	reloads       background.SharedCalls[uint64, *servedView]
+	isReloading   atomic.Bool
 	// latest has the highest revision so far, or nil. A change needs the lock of confirmations.
 	latest atomic.Pointer[servedView]
 	// load has not been reported to the owner.
@@ -77,6 +78,9 @@ func (f *follower) loadView(ctx context.Context, freshness delivery.Freshness, p
 	}
 	for isOwn := false; ; {
 		if view := f.FindViewLocked(freshness); view != nil && time.Since(view.receivedAt) < policy.MaxReplicaViewAge {
+			if freshness.MaxAge != 0 && (isReloadDue(view.requestedAt, freshness.MaxAge) || isReloadDue(view.receivedAt, policy.MaxReplicaViewAge)) {
+				f.startReload(freshness.MaxAge)
+			}
 			return view, nil
 		}
 		view, err := f.reloads.ShareCall(ctx, 0, func() (*servedView, error) {
@@ -86,6 +90,23 @@ func (f *follower) loadView(ctx context.Context, freshness delivery.Freshness, p
 		if err != nil || isOwn {
 			return view, err
 		}
+	}
+}
+
+// isReloadDue reports whether a view from confirmedAt is about to be too old for the reads with maxAge, which may be 0.
+func isReloadDue(confirmedAt time.Time, maxAge time.Duration) bool {
+	return maxAge != 0 && time.Since(confirmedAt) > maxAge/2
+}
+
+// startReload keeps the next reads with maxAge from waiting for the store.
+func (f *follower) startReload(maxAge time.Duration) {
+	if !f.isReloading.Swap(true) {
+		f.server.Tasks.StartGoroutine(func(ctx context.Context) {
+			defer f.isReloading.Store(false)
+			ctx, cancel := context.WithTimeout(markRead(ctx), policy.PrefetchTimeout)
+			defer cancel()
+			_, _ = f.fetchSlice(ctx, delivery.Freshness{MaxAge: (maxAge + 3) / 4}) // The read that needs a later view reports errors.
+		})
 	}
 }
 
@@ -199,15 +220,15 @@ func (f *follower) requestSlice(ctx context.Context, query sliceQuery) (*servedV
 	slice := head.GetSlice(d, f.start, base, f.bounds)
 	view.servedRevision = &servedRevision{slice, messageSize + slice.GetMemorySize()}
 	view.finalStatuses = codec.GetList(d, head.GetStatus)
-	changes := getNodeChanges(d)
+	replaced := getReplacedNodes(d)
 	if err := d.FinishDecoding(); err != nil {
 		return nil, errors.Join(ErrNoOwner, err)
 	}
 	f.ownerMapVersion.Store(mapVersion)
 	s.sliceMaps.StoreSliceMap(f.start, laterMap)
 	s.revisions.retainRevision(view.servedRevision)
-	if len(changes.added)+len(changes.replaced) > 0 && !s.ownsHead(f.start) { // The owner needs the ETags of the nodes that it reclaims.
-		s.applyNodeChanges(changes)
+	if len(replaced) > 0 && !s.ownsHead(f.start) { // The owner needs the ETags of the nodes that it reclaims.
+		s.scheduleEviction(replaced)
 	}
 	return view, nil
 }

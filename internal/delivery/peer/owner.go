@@ -3,6 +3,7 @@ package peer
 import (
 	"cmp"
 	"context"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -12,6 +13,8 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/delivery"
 	"github.com/nuvola-fleet/ledger/internal/format/codec"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
+	"github.com/nuvola-fleet/ledger/internal/overload"
+	"github.com/nuvola-fleet/ledger/internal/policy"
 )
 
 // Owner serves the reads, requests, turns and barriers of the heads that this instance owns.
@@ -20,6 +23,8 @@ type Owner struct {
 	encoder   *viewEncoder
 	sliceMaps *SliceMaps
 
+	// reloadingHeads has the start keys for which startReload has a GET.
+	reloadingHeads  sync.Map
 	turnWaiterCount atomic.Int64
 	busyHeads       keyed.Map[busyState]
 	// forwardedAt is the uptime at which the last forwarded request arrived, or 0.
@@ -68,6 +73,9 @@ func (o *Owner) loadOwnedView(ctx context.Context, query *headQuery) (*servedVie
 	if err != nil {
 		return nil, err
 	}
+	if query.extent.Count > 0 && !query.needsOwner && !query.isForWait && isReloadDue(view.RequestedAt, query.maxAge) {
+		o.startReload(view.Keys.Start)
+	}
 	o.noticeServedView(view)
 	return o.revisions.retainStoredView(view), nil
 }
@@ -81,4 +89,16 @@ func (o *Owner) serveRevision(ctx context.Context, d *codec.Decoder, e *codec.En
 	o.Telemetry.CountEvent(telemetry.OwnerRevisionRead)
 	o.Mesh.RecordRead(HashHead(query.start), HashHead(query.start))
 	return o.encoder.encodeFragment(markRead(ctx), e, served, &query, keyrange.Range{})
+}
+
+// startReload keeps the next reads that accept a recent revision from waiting for the store.
+func (o *Owner) startReload(start string) {
+	if _, isReloading := o.reloadingHeads.LoadOrStore(start, true); !isReloading {
+		o.Tasks.StartGoroutine(func(ctx context.Context) {
+			defer o.reloadingHeads.Delete(start)
+			ctx, cancel := context.WithTimeout(overload.WithPriority(markRead(ctx), overload.PriorityRead), policy.PrefetchTimeout)
+			defer cancel()
+			_, _ = o.host.LoadStoredView(ctx, start, o.host.RequireFresh()) // The read that needs a later view reports errors.
+		})
+	}
 }

@@ -23,8 +23,6 @@ type replicaServer struct {
 	sliceMaps *SliceMaps
 
 	followers *lru.Cache[sliceID, *follower]
-	// prefetchedNodes has the announced nodes that this instance has requested.
-	prefetchedNodes *lru.Cache[tree.ObjectID, struct{}]
 }
 
 // A replica answers the reads of one slice, and reads all their nodes through its own cache. Any

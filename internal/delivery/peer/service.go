@@ -41,7 +41,7 @@ const (
 	methodReadReplicaRevision
 	methodFollowSlice
 	methodReportLoads
-	methodAnnounceEdit
+	_
 	methodReadRevisionAge
 )
 
@@ -100,8 +100,6 @@ func NewService(store *storeio.Client, names storeio.Names, host Host, nodes Nod
 	}
 	// New fails only for a size below 1.
 	replicas.followers, _ = lru.New[sliceID, *follower](maxFollowerCount)
-	replicas.prefetchedNodes, _ = lru.New[tree.ObjectID, struct{}](maxAnnouncedCount)
-	s.Publisher.announcedEdits, _ = lru.New[string, *announcedEdit](maxAnnouncedCount)
 	s.handleHeadMethod(methodReadRevision, "peer.read_revision", s.Owner.serveRevision)
 	s.handleHeadMethod(methodReadOwner, "peer.read_head", compressReplies(s.Owner.serveOwnerRead))
 	s.HandleMethod(methodReadReplica, "peer.read_replica", compressReplies(s.replicas.serveReplicaRead))
@@ -110,7 +108,7 @@ func NewService(store *storeio.Client, names storeio.Names, host Host, nodes Nod
 	s.handleHeadMethod(methodReportLoads, "peer.report_loads", s.Publisher.serveLoads)
 	s.HandleMethod(methodPrepareUnit, "peer.prepare_unit", s.replicas.servePreparation)
 	s.Mesh.HandleMoves(s.replicas.prepareMove)
-	s.HandleMethod(methodAnnounceEdit, "peer.announce_edit", s.Publisher.serveEdit)
+	s.HandleMethod(methodLoadNodes, "peer.load_nodes", s.replicas.serveNewNodes)
 	s.handleHeadMethod(methodReadRevisionAge, "peer.read_revision_age", s.Owner.serveRevisionAge)
 	s.handleHeadMethod(methodSubscribe, "peer.subscribe", s.Notifier.serveSubscriptions)
 	s.HandleMethod(methodNotify, "peer.notify", s.Subscriber.serveNotification)

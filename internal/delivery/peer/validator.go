@@ -8,12 +8,11 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/delivery"
 	"github.com/nuvola-fleet/ledger/internal/delivery/peer/slicing"
 	"github.com/nuvola-fleet/ledger/internal/format/codec"
-	"github.com/nuvola-fleet/ledger/internal/format/tree"
 	"github.com/nuvola-fleet/ledger/internal/policy"
 )
 
 // The validator of a head with many replicas answers their calls for strong reads from its own GETs, so that the
-// owner only writes. It passes their load to the owner, and the owner's new nodes to them. Any member can do that.
+// owner only writes. It passes their load to the owner. Any member can do that.
 
 // forwardedLoads has the loads that a validator has not reported, by start key.
 type forwardedLoads struct {
@@ -70,36 +69,5 @@ func (p *Publisher) serveLoads(ctx context.Context, d *codec.Decoder, e *codec.E
 		p.sliceMaps.recordLoad(&view.Slice, load)
 	}
 	p.sliceMaps.putLaterMap(e, start, known.Version)
-	return nil
-}
-
-// sendEdit passes an announced edit to the validator. If that fails, the replicas load its nodes on demand.
-func (p *Publisher) sendEdit(validator uint64, start string, edit *announcedEdit) {
-	var e codec.Encoder
-	e.PutString(start)
-	e.PutUint(edit.treeVersion)
-	for _, pointers := range edit.pointers {
-		codec.PutList(&e, pointers, func(e *codec.Encoder, pointer tree.Pointer) {
-			tree.PutNodeID(e, pointer.ID)
-			e.PutRange(pointer.Keys)
-		})
-	}
-	p.Tasks.StartGoroutine(func(ctx context.Context) {
-		ctx, cancel := context.WithTimeout(ctx, policy.PrefetchTimeout)
-		defer cancel()
-		_, _ = p.CallOwner(ctx, validator, methodAnnounceEdit, e.Bytes)
-	})
-}
-
-func (p *Publisher) serveEdit(_ context.Context, d *codec.Decoder, e *codec.Encoder) error {
-	start, edit := d.GetString(), &announcedEdit{treeVersion: d.GetUint()}
-	for section := range edit.pointers {
-		edit.pointers[section] = codec.GetList(d, func(d *codec.Decoder) tree.Pointer { return tree.Pointer{ID: tree.GetNodeID(d), Keys: d.GetRange()} })
-	}
-	if err := d.FinishDecoding(); err != nil {
-		return err
-	}
-	p.announcedEdits.Add(start, edit)
-	e.PutBool(true)
 	return nil
 }
