@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -67,6 +68,8 @@ func TestPausedReplicatorWritesNothingAfterPromotion(t *testing.T) {
 			mustSucceed(t, getError(chargeOnce(ctx, primary, "second")))
 			var putCount atomic.Int64
 			resumed := make(chan struct{})
+			resume := sync.OnceFunc(func() { close(resumed) })
+			defer resume()
 			paused := startReplicator(t, &interceptedStore{Store: store, beforePut: func(name string, _ []byte) error {
 				if strings.Contains(name, "/") && putCount.Add(1) >= pausedIndex {
 					<-resumed
@@ -98,7 +101,7 @@ func TestPausedReplicatorWritesNothingAfterPromotion(t *testing.T) {
 			mustSucceed(t, employees.EraseRecord(ctx, promoted, accountKey{"acme", "second"}, jobtest.WithNewID()))
 			expected := listVersionLines(t, promoted, 0)
 
-			close(resumed)
+			resume()
 			if <-paused.done; paused.err != nil || listVersionLines(t, promoted, 0) != expected {
 				t.Errorf("pausedIndex=%d: err=%v, expected that the replicator ends and changes no version", pausedIndex, paused.err)
 			}

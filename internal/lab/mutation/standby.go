@@ -5,8 +5,8 @@ var standbyMutations = []Mutation{
 	{"standby-reads-beyond-checkpoint", "admin", "TestPausedReplicatorWritesNothingAfterPromotion", []Edit{
 		{"internal/jobs/standby/apply.go", `hasPurges := false`, `hasPurges := r.publishCheckpoint(ctx, r.pass) != nil`},
 	}},
-	{"standby-copies-version-twice", "admin", "TestPausedReplicatorWritesNothingAfterPromotion", []Edit{
-		{"internal/format/head/copy.go", `return member.Start <= numbers.Start && numbers.End <= member.End`, `return member == numbers && member.End == 1<<63`},
+	{"standby-copies-version-twice", "internal/format/head", "TestOverlappingCopiesAddEachVersionOnce", []Edit{
+		{"internal/format/head/copy.go", `h.CopiedSequences.containsRange(SequenceRange{sequence, sequence + 1})`, `sequence == 0`},
 	}},
 	{"promotion-omits-staged-pass", "admin", "TestPausedReplicatorWritesNothingAfterPromotion", []Edit{
 		{"internal/jobs/standby/standby.go", `err = r.sealPass(ctx, primary); err == nil`, `err = r.sealPass(ctx, primary); false`},
