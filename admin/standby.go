@@ -58,7 +58,7 @@ type ReplicateOptions struct {
 // versions with their timestamps and transaction IDs, and all removals. An instance that opens it reads one consistent
 // checkpoint, usually a few seconds old. Its transactions, waits and feeds get ledger.ErrReadOnly.
 //
-// The call returns the error of ctx, or nil once [PromoteStandby] has begun. It outlasts outages of either store.
+// The call returns the error of ctx, or nil once [PromoteStandby] has begun. Once the standby exists, it outlasts outages of either store.
 // Any number of processes may call it at once, and each may be killed or paused. They share the first copy. Afterwards one works, and the others take over within seconds.
 func ReplicateDatabase(ctx context.Context, store objectstore.Store, primary *ledger.DB, options ReplicateOptions) error {
 	source := engine.UnwrapHandle(primary)

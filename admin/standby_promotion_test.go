@@ -192,15 +192,16 @@ func TestRetentionWaitsForReplicatorOrLeavesFloor(t *testing.T) {
 	})
 }
 
-// The increment has 20 MiB, and an erased tenant with many keys.
+// The increment has 20 MiB. Its blocks are stored while the scan of another partition continues.
 func TestLargePassLeavesNoErasedValueInItsBlocks(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		ctx, primary, store := t.Context(), openDatabase(t, memstore.NewStore()), memstore.NewStore()
+		ctx, primary, store := t.Context(), openDatabase(t, newSlowStore(t, 1)), memstore.NewStore()
 		copyOnce(t, store, primary)
 		for index := range 40 {
+			putEmployee(t, primary, accountKey{"acme", fmt.Sprint(index)}, employee{fmt.Sprint(index), string(largeValue[:500])})
 			mustPutValue(t, primary, fmt.Sprintf("tenant/secret-name-%d", index%8), []byte(strings.Repeat("secret-value", 1<<19/12)))
 		}
-		requireSameVersions(t, copyOnce(t, store, primary), primary, 0)
+		requireSameVersions(t, copyOnce(t, newSlowConnection(t, store, 2), primary), primary, 0)
 		if countObjectsMatching(t, store, "/blocks/") < 2 {
 			t.Error("the pass has fewer than 2 blocks")
 		}

@@ -10,6 +10,7 @@ import (
 	"sync"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/nuvola-fleet/ledger/internal/base/background"
 	"github.com/nuvola-fleet/ledger/internal/base/failure"
@@ -21,7 +22,7 @@ import (
 )
 
 const (
-	maxBlockSize = 8 << 20
+	maxBlockSize, maxWrittenBlockCount = 8 << 20, 4
 	// A scan holds back up to maxPendingCount versions, and loads their external values at once.
 	maxPendingCount = 32
 	// maxScanCount bounds the partitions that a capture reads at once.
@@ -37,6 +38,9 @@ type capture struct {
 	source read.Reader
 	since  uint64
 
+	// writers bounds the full blocks in memory.
+	writers *semaphore.Weighted
+
 	mutex sync.Mutex
 	next  stagedPass
 	// versions and next.LastBlock are not stored yet, and have size bytes.
@@ -50,7 +54,7 @@ func (c *capture) capturePass(ctx context.Context) (stagedPass, error) {
 		CurrentAt: c.partitions.Settings.GetWallMicros(), NextSequence: c.pass.NextSequence,
 		BlockPrefix: fmt.Sprintf("%s%016x-", c.getBlockPrefix(c.since), c.partitions.Settings.GetRandom()),
 	}
-	c.source.IgnoresFloors = true
+	c.source.IgnoresFloors, c.writers = true, semaphore.NewWeighted(maxWrittenBlockCount)
 	ranges, err := c.selectTimestamp(ctx)
 	if err != nil || c.next.Timestamp == c.since {
 		return c.next, err
@@ -178,37 +182,41 @@ func (s *rangeScan) addVersion(ctx context.Context, version tree.Entry) error {
 	return s.addVersions(ctx, versions)
 }
 
-func (c *capture) addVersions(ctx context.Context, versions []tree.Entry) error {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	for _, version := range versions {
-		if err := c.storeFullBlock(ctx); err != nil {
-			return err
-		}
-		c.versions, c.size = append(c.versions, version), c.size+version.GetSize()
-	}
-	return nil
-}
-
-func (c *capture) addRequest(ctx context.Context, request *head.Request) error {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	err := c.storeFullBlock(ctx)
-	c.next.LastBlock = append(c.next.LastBlock, request)
-	for _, keys := range request.Edit.Purge.Ranges {
-		c.size += len(keys.Start) + len(keys.End)
+func (c *capture) addVersions(ctx context.Context, versions []tree.Entry) (err error) {
+	for index := 0; index < len(versions) && err == nil; index++ {
+		err = c.addToBlock(ctx, versions[index].GetSize(), func() { c.versions = append(c.versions, versions[index]) })
 	}
 	return err
 }
 
-func (c *capture) storeFullBlock(ctx context.Context) error {
-	if c.size < maxBlockSize {
+func (c *capture) addRequest(ctx context.Context, request *head.Request) error {
+	size := 0
+	for _, keys := range request.Edit.Purge.Ranges {
+		size += len(keys.Start) + len(keys.End)
+	}
+	return c.addToBlock(ctx, size, func() { c.next.LastBlock = append(c.next.LastBlock, request) })
+}
+
+// addToBlock calls add under the mutex. If the block is full, it begins another first, and stores the full one while the other scans continue.
+func (c *capture) addToBlock(ctx context.Context, size int, add func()) error {
+	if err := c.writers.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer c.writers.Release(1)
+	var name string
+	var full block
+	c.mutex.Lock()
+	if c.size >= maxBlockSize {
+		c.finishBlock()
+		name, full = c.next.getBlockName(c.next.BlockCount), c.next.LastBlock
+		c.next.BlockCount, c.next.LastBlock = c.next.BlockCount+1, nil
+	}
+	add()
+	c.size += size
+	if c.mutex.Unlock(); full == nil {
 		return nil
 	}
-	c.finishBlock()
-	name, body := c.next.getBlockName(c.next.BlockCount), sealPayload(c.next.LastBlock.putBlock)
-	c.next.BlockCount, c.next.LastBlock = c.next.BlockCount+1, nil
-	return c.partitions.Store.CreateObject(ctx, name, body)
+	return c.partitions.Store.CreateObject(ctx, name, sealPayload(full.putBlock))
 }
 
 // finishBlock numbers the versions of the block. Those of one key are in order, within it and across blocks.

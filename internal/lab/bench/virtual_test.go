@@ -139,6 +139,9 @@ func runVirtual(t *testing.T, options Options, reporter Reporter, configure func
 		if configure != nil {
 			configure(cluster)
 		}
+		if *virtualHasStandby {
+			defer cluster.startStandby(t, options.DatasetName)()
+		}
 		var err error
 		if result, err = cluster.runMachines(t.Context(), options, reporter); err != nil {
 			t.Fatal(err)
