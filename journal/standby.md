@@ -39,17 +39,24 @@ A backup selects a timestamp that stands for an instant. Beside writers that tak
 | Repeat such ranges in every increment, as backups do | 42 MB per pass after one erasure among 100,000 records |
 | **Store the clock of each head's last purge, and compare that partition** | Chosen. It is exact, and only the pass after a purge pays |
 
-The comparison reads the whole partition in both stores, and the lag includes that. Limiting it to ended versions was not built.
+The comparison reads the whole partition in both stores, and the lag includes that. It was 7.4 s for a million keys, so frequent erasures in large partitions miss a lag of 5 s.
+Limiting it to ended versions was not built. Backups could use the same clock to stop repeating their indexes.
 
-**Wrong guesses**, all found by `TestStandbyHasVersionsAndRemovalsOfItsPrimary`, which compares the two databases under random removals:
+**Wrong guesses.** The first three were found by `TestStandbyHasVersionsAndRemovalsOfItsPrimary`, which compares the two databases under random removals:
 
 - That the standby's purges could raise their own floors. They did not know which of several floors had removed a key, so reads were refused that the primary answered. They now raise none, and the floors are copied.
 - That an erased value can end at the key's next version. The purge then took that version too if it was a deletion. The standby adds a deletion of its own, and purges both.
 - That a table's cached catalog is safe. Fences reveal an outdated one, and a standby has none, so an index was empty after a drop. A reader now reads the catalog again at each new checkpoint.
+- That a scan may hold its mutex during the PUT of a block. Virtual time then stood still in two of three benchmark runs, which finished once the PUT was outside it.
 
 ## Readers
 
 A head's clock no longer proves that it has all versions below it, so a standby's reader uses no cached head. For the same reason it does not turn into a writer at a promotion: its caches would be wrong, and it gets `ErrClosed`.
+
+## Figures
+
+[Task costs](../docs/benchmarks/task-costs.md#standby) has them: a lag p99 of 2.2 s at 600 publishes per second, and promotions of under 3 s at any measured size.
+On the shared machine, `publish` p99 was 3,108 ms without a standby and 441 ms with one, which shows only its load.
 
 ## Limits
 
