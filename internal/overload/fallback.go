@@ -94,9 +94,8 @@ func (s *State) RecordFallback() {
 // isStoreBusy reports the first signs of an overload, at which commits still succeed.
 func (s *State) isStoreBusy() bool {
 	s.mutex.Lock()
-	median := s.store.median
-	s.mutex.Unlock()
-	return s.IsOverloaded() || s.IsQueuedReply(median) || !s.HasToken(PriorityRead, 1)
+	defer s.mutex.Unlock()
+	return s.isOverloadedLocked() || s.store.median > 2*s.store.minMedian || !s.HasToken(PriorityRead, 1)
 }
 
 // IsFallingBack reports whether calls have lately bypassed their owners. The readers of a head then share one GET at a time.

@@ -11,6 +11,10 @@ const (
 	sparePressure = 0.5
 	// overloadedShare is the share of refused requests from which the store, or one object, is overloaded.
 	overloadedShare = 0.25
+	// Below sporadicShare, refusals say nothing about the load.
+	sporadicShare = overloadedShare / 4
+	// An estimate of the latency counts for one to two baselinePeriods. Pacing drains a queue sooner, so what remains is a slower store.
+	baselinePeriod = 10 * time.Second
 	// storeSampleCount is about how many operations the store's share weights.
 	storeSampleCount = 64
 	// A median latency is inflated from inflationFactor times the lowest. minInflatedLatency keeps the variation of a fast store from counting.
@@ -30,6 +34,17 @@ type storeLoad struct {
 	isQueueing    bool
 	// loadedAt is the last time at which the limit on calls was above its minimum.
 	loadedAt time.Time
+	// unqueuedLatencies has the lowest bound on the GETs' latency in the period since periodStart, and in the one before it.
+	unqueuedLatencies [2]time.Duration
+	periodStart       time.Time
+}
+
+func (l *storeLoad) updateBaseline(median, tail time.Duration, now time.Time) {
+	bound := max(2*median, tail*5/4, 1)
+	if now.Sub(l.periodStart) >= baselinePeriod {
+		l.unqueuedLatencies, l.periodStart = [2]time.Duration{bound, cmp.Or(l.unqueuedLatencies[0], bound)}, now
+	}
+	l.unqueuedLatencies[0] = min(l.unqueuedLatencies[0], bound)
 }
 
 func (l *storeLoad) getInflation() float64 {
@@ -77,6 +92,7 @@ func (s *State) RecordStoreLatency(median, tail time.Duration) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.store.addLatency(median, tail, s.limit.isActive())
+	s.store.updateBaseline(median, tail, time.Now())
 }
 
 // RecordStoreAnswer counts an answered operation. The caller leaves out an object that is congested
@@ -87,9 +103,11 @@ func (s *State) RecordStoreAnswer(wasRefused bool) {
 	s.store.refusedShare = addToShare(s.store.refusedShare, wasRefused, storeSampleCount)
 }
 
-// IsQueuedReply reports whether a GET with latency has probably waited in a queue of the store.
-func (s *State) IsQueuedReply(latency time.Duration) bool {
+// IsQueuedReply reports whether a GET of name with latency has probably waited in a queue of the store. That needs
+// more than sporadic refusals, of the store or for that object, and a latency that the store has lately not had.
+func (s *State) IsQueuedReply(name string, latency time.Duration) bool {
 	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	return s.store.minMedian > 0 && latency > inflationFactor*sparePressure*s.store.minMedian
+	bound, isRefusing := min(s.store.unqueuedLatencies[0], s.store.unqueuedLatencies[1]), s.store.refusedShare >= sporadicShare
+	s.mutex.Unlock()
+	return bound > 0 && latency > bound && (isRefusing || s.Objects.GetInterval(name) > 0)
 }

@@ -129,10 +129,11 @@ func (c *Client) recordReply(name string, tracker *latencyTracker, result reply)
 	if c.endSilence(tracker, result.sentAt) && tracker.addSample(latency) && tracker == &c.getLatency {
 		c.Overload.RecordStoreLatency(time.Duration(tracker.median.Load()), tracker.getQuantile())
 	}
-	if size >= overload.LargeReplySize && c.WasThrottled() && c.Overload.IsQueuedReply(latency) {
+	isQueued := c.Overload.IsQueuedReply(name, latency)
+	if isQueued && size >= overload.LargeReplySize && c.WasThrottled() {
 		c.Overload.Objects.RecordRefusal(name, result.sentAt) // Such replies are the likely cause of the refusals for other objects.
 	}
-	c.Overload.Objects.RecordReply(name, size, func() bool { return c.Overload.IsQueuedReply(latency) })
+	c.Overload.Objects.RecordReply(name, size, func() bool { return isQueued })
 }
 
 // endSilence records the reply to a request at sentAt, and reports whether its latency is a sample. All requests that
