@@ -27,6 +27,7 @@ type fitnessMonitor struct {
 
 	// Only monitorFitness uses the other fields.
 	storeBackoff placement.Backoff
+	storeLatency placement.LatencyComparison
 	// lastPeerDelay is the duration of the peers' probes at comparedAt. peerDelay is the lower
 	// of the last two, as the few peers of one comparison may have shared the fault.
 	lastPeerDelay, peerDelay time.Duration
@@ -59,15 +60,23 @@ func (f *fitnessMonitor) checkStore(ctx context.Context) {
 	if time.Since(f.comparedAt) > policy.FaultMemory {
 		f.lastPeerDelay, f.peerDelay = 0, 0
 	}
-	if time.Since(f.probedAt) >= policy.MinProbeInterval && (f.hasStoreFault || f.getStoreDelay() > placement.GetMaxStoreDelay(f.peerDelay, f.getLag())) {
-		result := f.compareProbes(ctx)
+	comparesLatency := !f.hasStoreFault && f.storeLatency.NeedsProbe(f.getUsualStoreDelay(), f.getLag(), time.Now())
+	if comparesLatency || time.Since(f.probedAt) >= policy.MinProbeInterval && (f.hasStoreFault || f.getStoreDelay() > placement.GetMaxStoreDelay(f.peerDelay, f.getLag())) {
+		askDelay := placement.GetMaxStoreDelay(0, f.getLag()) / 2
+		if comparesLatency {
+			askDelay = 0
+		}
+		result := f.compareProbes(ctx, askDelay)
+		if comparesLatency {
+			f.storeLatency.AddProbe(result.ownDelay, result.peerDelay, result.hasPeerDelay, f.getLag(), time.Now())
+		}
 		if f.probedAt = time.Now(); result.hasPeerDelay {
 			f.peerDelay, f.lastPeerDelay, f.comparedAt = min(f.lastPeerDelay, result.peerDelay), result.peerDelay, f.probedAt
 		}
 		f.hasStoreFault = !result.isTimely && (f.hasStoreFault || result.hasPeerDelay)
 	}
 	wasResigned := f.isResigned
-	if f.isResigned = f.storeBackoff.UpdateBackoff(f.hasStoreFault, policy.MinUnfitTime, time.Now()); f.isResigned {
+	if f.isResigned = f.storeBackoff.UpdateBackoff(f.hasStoreFault || f.storeLatency.IsSlow(), policy.MinUnfitTime, time.Now()); f.isResigned {
 		f.endTerm()
 	} else if wasResigned {
 		f.service.beginTerm()

@@ -23,21 +23,25 @@ type probeResult struct {
 	// hasPeerDelay means that peers were asked, and that most of their probes succeeded within peerDelay.
 	hasPeerDelay bool
 	peerDelay    time.Duration
+	// ownDelay is the duration of this instance's probe, or of the wait for it.
+	ownDelay time.Duration
 }
 
-// compareProbes asks the peers only if this instance's own probe is slow.
-func (f *fitnessMonitor) compareProbes(ctx context.Context) (result probeResult) {
+// compareProbes asks the peers unless this instance's own probe succeeds within askDelay.
+func (f *fitnessMonitor) compareProbes(ctx context.Context, askDelay time.Duration) (result probeResult) {
 	ctx, cancel := context.WithTimeout(ctx, f.getReplyTimeout())
 	defer cancel()
 	f.Telemetry.CountEvent(telemetry.PeerProbed)
 	slot, _ := f.view.Load().findMember(f.self.ID)
 	startedAt, succeeded := time.Now(), make(chan struct{})
+	var succeededAt time.Time
 	f.Tasks.StartGoroutine(func(context.Context) {
 		if f.probeStore(ctx, uint64(slot)) == nil {
+			succeededAt = time.Now()
 			close(succeeded)
 		}
 	})
-	_ = background.SleepUnless(ctx, placement.GetMaxStoreDelay(0, f.getLag())/2, succeeded) // The probes end with ctx.
+	_ = background.SleepUnless(ctx, askDelay, succeeded) // The probes end with ctx.
 	if !background.IsClosed(succeeded) {
 		askedAt := time.Now()
 		result.hasPeerDelay = f.requestProbes(ctx, uint64(slot)) == nil
@@ -47,6 +51,9 @@ func (f *fitnessMonitor) compareProbes(ctx context.Context) (result probeResult)
 		_ = background.SleepUnless(ctx, policy.MinPingTimeout+placement.GetMaxStoreDelay(0, f.getLag())-placement.GetMaxStoreDelay(0, 0), succeeded)
 	}
 	result.isTimely, result.hasPeerDelay = background.IsClosed(succeeded), result.hasPeerDelay && ctx.Err() == nil
+	if result.ownDelay = time.Since(startedAt); result.isTimely {
+		result.ownDelay = succeededAt.Sub(startedAt)
+	}
 	return result
 }
 

@@ -39,12 +39,17 @@ func (m *Mesh) EndWrite(isCompleted bool, duration time.Duration) {
 	}
 }
 
+// getUsualStoreDelay returns the median GET of an instance that works for others, and otherwise 0.
+func (f *fitnessMonitor) getUsualStoreDelay() time.Duration {
+	if !f.work.hasUnits.Load() {
+		return 0
+	}
+	return f.store.GetRoundTrip()
+}
+
 // getStoreDelay returns how long this instance waits for the store: for any reply, for a usual GET, or for its next completed write.
 func (f *fitnessMonitor) getStoreDelay() time.Duration {
-	delay := f.store.GetSilence()
-	if f.work.hasUnits.Load() {
-		delay = max(delay, f.store.GetRoundTrip())
-	}
+	delay := max(f.store.GetSilence(), f.getUsualStoreDelay())
 	if since := time.Duration(f.work.awaitedSince.Load()); since != 0 && f.work.pendingWriteCount.Load() > 0 {
 		delay = max(delay, f.store.GetUptime()-since)
 	}
