@@ -24,10 +24,11 @@ type LatencyComparison struct {
 	isSlow bool
 	// probeCount is that of the running series, in which the slow probes outnumber the others by lead.
 	probeCount, lead int
-	// peerDelay is the lowest of the last series, which ended at endedAt. Some probes reach peers that share the fault.
+	// peerDelay is the lowest of that series, or of the one that found the member slow. Some probes reach peers that share the fault.
 	peerDelay time.Duration
-	endedAt   time.Time
-	interval  time.Duration
+	// The next series may start interval after endedAt.
+	endedAt  time.Time
+	interval time.Duration
 }
 
 // IsSlow returns the result of the last series.
@@ -39,16 +40,7 @@ func isSlowDelay(delay, peerDelay, lag time.Duration) bool {
 
 // NeedsProbe reports whether a member with lag, whose requests usually take usualDelay, should call AddProbe now.
 func (c *LatencyComparison) NeedsProbe(usualDelay, lag time.Duration, now time.Time) bool {
-	switch elapsed := now.Sub(c.endedAt); {
-	case c.probeCount > 0:
-		return true
-	case c.isSlow:
-		return elapsed >= minSeriesInterval
-	case elapsed >= maxBackoff:
-		return isSlowDelay(usualDelay, 0, lag)
-	default:
-		return elapsed >= c.interval && isSlowDelay(usualDelay, c.peerDelay, lag)
-	}
+	return c.probeCount > 0 || now.Sub(c.endedAt) >= c.interval && (c.isSlow || isSlowDelay(usualDelay, 0, lag))
 }
 
 // AddProbe takes the durations of concurrent probes. Without hasPeerDelay, no peer is known to be faster.
@@ -66,13 +58,13 @@ func (c *LatencyComparison) AddProbe(ownDelay, peerDelay time.Duration, hasPeerD
 	}
 	switch {
 	case c.isSlow && isSlowProbe, c.lead == decisiveLead:
-		c.isSlow, c.interval = true, 0
+		c.isSlow, c.interval = true, minSeriesInterval
 	case c.isSlow && c.probeCount < recoveryProbeCount, !c.isSlow && c.lead > -decisiveLead && c.probeCount < 4*decisiveLead:
 		return
 	case now.Sub(c.endedAt) > 2*maxBackoff:
 		c.isSlow, c.interval = false, minSeriesInterval
 	default:
-		c.isSlow, c.interval = false, max(min(2*c.interval, maxBackoff), minSeriesInterval)
+		c.isSlow, c.interval = false, min(2*c.interval, maxBackoff)
 	}
 	c.probeCount, c.lead, c.endedAt = 0, 0, now
 }
