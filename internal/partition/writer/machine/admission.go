@@ -14,6 +14,9 @@ import (
 // maxQueuedCount bounds the requests that wait in one instance.
 const maxQueuedCount = 16384
 
+// minLargeWriteSize is the size from which a write gives way to the others of its head.
+const minLargeWriteSize = 32 << 10
+
 // EnqueueRequests queues the deferred Resolves, and then requests. view is the submitter's, and may be partial.
 func (m *Machine) EnqueueRequests(now time.Time, view *delivery.View, requests ...*delivery.Pending) {
 	if requests = append(m.takeDeferredResolves(), requests...); len(requests) == 0 {
@@ -42,7 +45,7 @@ func (m *Machine) beginBusyPeriod(now time.Time) {
 // admitRequest queues p or refuses it. It refuses only writes, so that every transaction can end.
 func (m *Machine) admitRequest(now time.Time, view *delivery.View, p *delivery.Pending) {
 	switch isWrite, inject := len(p.Request.Writes) > 0, m.env.Settings.InjectBacklog; {
-	case isWrite && m.env.queuedCount.Load() >= maxQueuedCount:
+	case isWrite && (m.env.queuedCount.Load() >= maxQueuedCount || m.isBehindLargeWrites(p)):
 		p.SetOutcome(head.Outcome{Code: head.CodeOverloaded}, view)
 	case isWrite && (m.isBehindBacklog(now, p) || inject != nil && p.IsForwarded && inject()):
 		p.SetError(overload.ErrBacklog)
@@ -51,6 +54,21 @@ func (m *Machine) admitRequest(now time.Time, view *delivery.View, p *delivery.P
 		m.env.queuedCount.Add(1)
 		m.env.Turns.NoticeRequest(p, m.view)
 	}
+}
+
+// isBehindLargeWrites reports whether p is a large write that would wait for a flush, behind enough others to fill the head again.
+// Its call would meanwhile keep the memory that the owner's handlers need for small writes and reads.
+func (m *Machine) isBehindLargeWrites(p *delivery.Pending) bool {
+	if !p.IsForwarded || p.Request.GetSize() < minLargeWriteSize || m.view == nil || !m.view.Head.IsOverloaded(p.Request, m.env.Settings) {
+		return false
+	}
+	queuedSize := 0
+	for _, queued := range m.queue {
+		if size := queued.Request.GetSize(); size >= minLargeWriteSize && !background.IsClosed(queued.Done) && !background.IsClosed(queued.Cancelled) && !queued.HasWaitedForKeys {
+			queuedSize += size
+		}
+	}
+	return queuedSize >= m.env.Settings.MaxHeadSize
 }
 
 // isBehindBacklog reports whether the new write p would wait too long behind the queue.
