@@ -12,7 +12,7 @@ condition, of which the first to arrive applies. On a store that answers a PUT l
 | --- | --- |
 | A head spends at most one PUT for each 3.6 Prewrites and Commits that peers forward to it. A GET counts as 0.08 | The bill per write has a bound, whatever the layout. A slower store makes batches larger, but does not raise the requests per second |
 | The budget follows the mean of 16 batches | In the model, a budget from each batch alone added 2 to 12 ms to the p99 |
-| At most four copies, or three and eight polls | A fifth copy gains under 2 ms per PUT. Most polls download the head |
+| At most four copies, or three and ten polls. Polls come before a third copy | See below. Most polls download the head |
 | None for 2 s after any 503, in an overload of the CPU or the store, after a lost race, or for a head above 256 KiB | They only save time. A large head has a backlog of flushes |
 | None for a PUT that confirms a barrier's release | Only the store's acceptance is evidence, and a GET could end the swap first |
 | Polls stop while they win under an eighth of the swaps. One swap in 16 then probes | With late PUTs they gain nothing |
@@ -32,6 +32,41 @@ Store-only mode forwards nothing, so its requests are unchanged.
 | 400; 300 | Yes | Standard | 139 / 232 | 128 | 65,500 | 26 |
 | 240; 200 | Yes | `realistic,late-puts` | 139 / 232 | 124 | 58,200 | 22 |
 | 400; 300 | Yes | `realistic,late-puts` | 126 / 219 | 129 | 62,400 | 26 |
+
+Wrong guess: that 8 swaps suffice to judge the polls. They win about 45% of the swaps, so that mean often fell below its threshold by chance, and the next probe came 32 swaps later.
+The rows below have a mean of 32 swaps, and decode the owner's revision during its PUT, which shortened the gap between two PUTs from 1.9 to 1.5 ms. The warm-up was 16 s, and the window 18 s.
+
+| Copies | Polls, and their span in median round trips | `publish` p50 / p99 | $ per month | Peak MiB |
+| --- | --- | --- | --- | --- |
+| 2 or 3, by the budget | 3 to 8 in 0.6 | 128 / 206 | 63,000 | 198 |
+| 2 | 8 in 0.6 | 128 / 201 | 56,800 | 199 |
+| 2 | 12 in 1.0 | 129 / 203 | 55,600 | 197 |
+| 2 | 16 in 0.7 | 122 / 191 | 65,200 | 205 |
+| 3 | 8 in 0.6 | 123 / 197 | 71,700 | 208 |
+| 3 | 16 in 0.7 | 116 / 188 | 81,200 | 225 |
+
+So the budget buys ten polls before a third copy. **No row reaches the goal of 110 / 180 ms.**
+
+**Against version 0.4,** at commit `a277e1b4` with `--warm-up 45s --duration 20s`, in alternating runs without a violation. That commit also has the faster reads.
+
+| Run | Version 0.4: `publish` p50 / p99, $ per month, MiB | Version 0.5 |
+| --- | --- | --- |
+| 1 | 167 / 274, 54,400, 184 | 124 / 207, 58,200, 205 |
+| 2 | 165 / 264, 54,700, 189 | 125 / 204, 57,500, 200 |
+| 3, in which the host withheld a quarter and over 40% of the CPU time | The slowest percent took over 5 s | 136 / 274, 51,200, 211 |
+
+## What it costs
+
+| Cost | Measured |
+| --- | --- |
+| Bytes from the store | 71 MB/s before, and 144 MB/s with eight polls, at a tenth of the load. S3 does not bill those within a region |
+| The busiest owner | 31% of a core instead of 20% |
+| Strong reads | The `poll` p99 rose from 114 to about 130 ms, and to 117 with fewer heads alone. The cause was not examined. At `a277e1b4`, with a longer warm-up, it was 106 |
+| An owner's death | It affects three times as many writes. In virtual time, one run each, no publish failed. The p99 of that second was 251 ms, against 314 before. The median was 141 ms, and back at 118 after 3 s |
+| Four times the load for 6 s | No failure in virtual time. The worst second had a p99 of 443 ms, against 268 before |
+| Small databases | A database of a few hundred publishes per second may now have one head, and commit with one PUT: 64 / 180 ms at 300 per second in virtual time. The merge that leads there has a p99 of about 450 ms for a second |
+
+No real S3 endpoint was measured. A store that serializes the writes to one object, or that refuses both of two concurrent copies with 409, would make copies useless or harmful. `WritesPerPut=0` turns them off.
 
 ## What else could remove the wait
 
