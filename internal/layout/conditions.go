@@ -49,14 +49,17 @@ type Conditions struct {
 
 // getCapacity returns the capacity of the writers of h. An owner is limited by its CPU, and racing writers by their lost
 // races. The requests of a lone writer share PUTs and its CPU whatever the layout, so no rate is too high for its head.
+//
+// A flush takes a fixed count of round trips, so the byte target is lower on a slow store.
 func (c *Conditions) getCapacity(h *head.Head) capacity {
+	byteTarget := policy.ScaleRate(c.Settings.TargetDemand*head.DemandUnitSize, max(c.SlowRoundTrip, policy.ReferenceRoundTrip))
 	switch {
 	case c.HasOwners || h.Load.OwnerScore > 0:
-		return capacity{c.Settings.TargetDemand, c.Settings.TargetDemand}
+		return capacity{c.Settings.TargetDemand, c.Settings.TargetDemand, byteTarget}
 	case h.Load.ConflictScore > 0:
-		return capacity{c.Settings.SplitRate / splitRatio, policy.ScaleRate(racingDelayRate, c.SlowRoundTrip)}
+		return capacity{c.Settings.SplitRate / splitRatio, policy.ScaleRate(racingDelayRate, c.SlowRoundTrip), byteTarget}
 	}
-	return capacity{math.Inf(1), c.Settings.TargetDemand}
+	return capacity{math.Inf(1), c.Settings.TargetDemand, math.Inf(1)}
 }
 
 // getThreshold returns the rate above which h should split.

@@ -10,6 +10,7 @@ import (
 	"slices"
 	"sort"
 
+	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
 )
 
@@ -21,16 +22,30 @@ const (
 	conflictCost = 3.0
 	// crossingCost is for each boundary in a range read.
 	crossingCost = 1.0
+	// backlogCost is for each head.DemandUnitSize bytes that a head takes beyond its byteTarget. Unlike a delay, it
+	// counts in every head of a transaction, so it divides a load whose transactions all pass through one busy head.
+	backlogCost = 6.0
 )
 
 // Operation is a committed transaction or a point read, which stands for Rate like it per second.
 type Operation struct {
 	// Keys is sorted. The operation is load on the head of each.
 	Keys []string
+	// Sizes is nil, or has the bytes that the operation writes from each of Keys up to the next.
+	Sizes []int
 	// ReadKey, if set, is a key that a transaction only reads. It can divide the transaction, but is no load.
 	ReadKey     string
 	Rate        float64
 	MayConflict bool
+}
+
+// getDemand returns the requests for which the operation counts in an owned head.
+func (o *Operation) getDemand() float64 {
+	size := 0
+	for _, keySize := range o.Sizes {
+		size += keySize
+	}
+	return max(float64(size)/head.DemandUnitSize, 1)
 }
 
 // RangeRead is the keys that Rate reads per second pass over.
@@ -51,6 +66,8 @@ type capacity struct {
 	target float64
 	// delayRate is the rate at which an operation waits for one round trip.
 	delayRate float64
+	// byteTarget is the highest bytes per second of a head in a good layout.
+	byteTarget float64
 }
 
 // getDelay returns the round trips for which an operation waits at a head with rate. Each doubling of a high rate adds one.
@@ -68,7 +85,7 @@ type piece struct {
 	start string
 	// operationIndexes has the ascending indexes of the operations with Keys here, and readerIndexes of those with their ReadKey here.
 	operationIndexes, readerIndexes []int
-	delay, entryCount               float64
+	delay, entryCount, byteRate     float64
 	// crossingRate is that of the range reads that cross start.
 	crossingRate float64
 }
@@ -99,8 +116,12 @@ func newPlan(w workload, c capacity, separators []string) *plan {
 		p.pieces = append(p.pieces, added)
 	}
 	for index, operation := range w.operations {
-		for _, key := range operation.Keys {
-			if owner := p.pieces[findPieceIndex(separators, key)]; !slices.Contains(p.keyPieces[index], owner) {
+		for position, key := range operation.Keys {
+			owner := p.pieces[findPieceIndex(separators, key)]
+			if operation.Sizes != nil {
+				owner.byteRate += operation.Rate * float64(operation.Sizes[position])
+			}
+			if !slices.Contains(p.keyPieces[index], owner) {
 				p.keyPieces[index], owner.operationIndexes = append(p.keyPieces[index], owner), append(owner.operationIndexes, index)
 			}
 		}
@@ -124,7 +145,12 @@ func (p *plan) updateDelay(updated *piece) {
 	for _, index := range updated.operationIndexes {
 		rate += p.operations[index].Rate
 	}
-	updated.delay = p.getDelay(rate)
+	updated.delay = p.getDelay(max(rate, updated.byteRate/head.DemandUnitSize))
+}
+
+// getBacklogCost returns the round trips per second that writes lose by waiting for the flushes of flushed.
+func (p *plan) getBacklogCost(flushed *piece) float64 {
+	return backlogCost * max(flushed.byteRate-p.byteTarget, 0) / head.DemandUnitSize
 }
 
 func uniteIndexes(lists ...[]int) []int {
@@ -147,7 +173,7 @@ func (j join) replacePiece(original *piece) *piece {
 func (p *plan) newJoin(index int) join {
 	lower, upper := p.pieces[index-1], p.pieces[index]
 	joined := &piece{
-		start: lower.start, crossingRate: lower.crossingRate, entryCount: lower.entryCount + upper.entryCount,
+		start: lower.start, crossingRate: lower.crossingRate, entryCount: lower.entryCount + upper.entryCount, byteRate: lower.byteRate + upper.byteRate,
 		operationIndexes: uniteIndexes(lower.operationIndexes, upper.operationIndexes), readerIndexes: uniteIndexes(lower.readerIndexes, upper.readerIndexes),
 	}
 	p.updateDelay(joined)
@@ -186,14 +212,14 @@ func (p *plan) getCost() (cost float64) {
 		cost += p.getOperationCost(index, join{})
 	}
 	for _, each := range p.pieces {
-		cost += crossingCost * each.crossingRate
+		cost += crossingCost*each.crossingRate + p.getBacklogCost(each)
 	}
 	return cost
 }
 
 // getGain returns the round trips per second that the boundary in change saves. It is negative for a loss.
 func (p *plan) getGain(change join) float64 {
-	gain := -crossingCost * change.upper.crossingRate
+	gain := p.getBacklogCost(change.joined) - p.getBacklogCost(change.lower) - p.getBacklogCost(change.upper) - crossingCost*change.upper.crossingRate
 	for _, index := range uniteIndexes(change.joined.operationIndexes, change.joined.readerIndexes) {
 		gain += p.getOperationCost(index, change) - p.getOperationCost(index, join{})
 	}

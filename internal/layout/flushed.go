@@ -1,7 +1,6 @@
 package layout
 
 import (
-	"slices"
 	"strings"
 
 	lru "github.com/hashicorp/golang-lru/v2"
@@ -31,12 +30,16 @@ func (c *Conditions) RecordFlush(h *head.Head) {
 	}
 	buffered := sampleTransactions(h)
 	for _, sampled := range buffered {
-		sampled.Keys = slices.Clone(sampled.Keys)
 		for index, key := range sampled.Keys {
 			sampled.Keys[index] = strings.Clone(key) // It would retain the payload of h.
 		}
 	}
 	c.Flushed.heads.Add(strings.Clone(h.Keys.Start), c.addFlushedTransactions(h, buffered))
+}
+
+// listTransactions returns the sample of h, newest first.
+func (c *Conditions) listTransactions(h *head.Head) []*transaction {
+	return c.addFlushedTransactions(h, sampleTransactions(h))
 }
 
 // addFlushedTransactions returns the newest of buffered and of the recent transactions that this instance has flushed from h.

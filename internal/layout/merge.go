@@ -140,17 +140,19 @@ func sampleNeighbors(lower, upper *head.Head, rate float64) (operations []Operat
 	parts = slices.DeleteFunc(parts, func(part *transaction) bool { return part.timestamp <= minTimestamp }) // Its other part may be flushed.
 	for _, part := range parts {
 		if in := cmp.Or(lower.FindIntent(part.id), upper.FindIntent(part.id)); in != nil && len(in.Writes) > 0 {
-			parts = append(parts, &transaction{Operation: Operation{Keys: []string{in.Writes[0].Key}}, id: part.id})
+			parts = append(parts, &transaction{Operation: Operation{Keys: []string{in.Writes[0].Key}, Sizes: []int{in.GetSize()}}, id: part.id})
 		}
 	}
 	var transactions []*transaction
+	demand := getMeanDemand(upper, parts) * float64(len(parts))
 	byID := map[tree.TransactionID]*transaction{}
 	for _, part := range parts {
 		if whole := byID[part.id]; whole != nil {
-			whole.Keys, whole.MayConflict = sampleKeys(slices.Concat(whole.Keys, part.Keys)), whole.MayConflict || part.MayConflict
+			whole.Keys, whole.Sizes, whole.MayConflict = slices.Concat(whole.Keys, part.Keys), slices.Concat(whole.Sizes, part.Sizes), whole.MayConflict || part.MayConflict
+			whole.sampleKeys()
 		} else {
 			byID[part.id], transactions = part, append(transactions, part)
 		}
 	}
-	return listOperations(transactions, rate*float64(len(transactions))/float64(max(len(parts), 1))), len(parts) - len(transactions)
+	return listOperations(transactions, rate*float64(len(transactions))/max(demand, 1)), len(parts) - len(transactions)
 }

@@ -31,7 +31,7 @@ func (c *Conditions) PlanReadSplit(h *head.Head, keys []string) []string {
 	if c.HasOwners || 2*len(reads) < len(keys) {
 		return nil
 	}
-	earlier, later, assumed := reads[:len(reads)/2], reads[len(reads)/2:], capacity{1, 1}
+	earlier, later, assumed := reads[:len(reads)/2], reads[len(reads)/2:], capacity{target: 1, delayRate: 1}
 	candidates := slices.DeleteFunc(findCandidates(earlier, assumed, len(earlier)/2), isProtected)
 	return newPlan(workload{operations: later}, assumed, candidates).selectSeparators(0)
 }

@@ -37,7 +37,8 @@ func sampleTransactions(h *head.Head) []*transaction {
 			sampled = &transaction{id: version.Transaction, timestamp: version.Timestamp, revision: version.Revision}
 			byID[sampled.id] = sampled
 		}
-		sampled.Keys, sampled.MayConflict = append(sampled.Keys, key), sampled.MayConflict || version.Flags&head.FlagReadModifyWrite != 0
+		sampled.Keys, sampled.Sizes = append(sampled.Keys, key), append(sampled.Sizes, len(key)+len(version.Value))
+		sampled.MayConflict = sampled.MayConflict || version.Flags&head.FlagReadModifyWrite != 0
 	}
 	for index := range h.Live {
 		if version := &h.Live[index]; version.Revision > minRevision && version.Timestamp >= flushedTimestamp {
@@ -61,7 +62,8 @@ func sampleTransactions(h *head.Head) []*transaction {
 	revision := h.Revision
 	for _, sampled := range transactions {
 		revision = cmp.Or(sampled.revision, revision) // One whose versions are all superseded is close to the next.
-		sampled.Keys, sampled.revision = sampleKeys(sampled.Keys), revision
+		sampled.revision = revision
+		sampled.sampleKeys()
 	}
 	return transactions
 }
@@ -75,14 +77,35 @@ func selectNewest(transactions []*transaction) []*transaction {
 	return transactions[:min(len(transactions), maxSampleCount)]
 }
 
-// sampleKeys sorts keys, and keeps at most maxSampledKeyCount at even distances, with the first and the last.
-func sampleKeys(keys []string) []string {
-	slices.Sort(keys)
-	count := min(len(keys), maxSampledKeyCount)
-	for index := 1; index < count; index++ {
-		keys[index] = keys[index*(len(keys)-1)/(count-1)]
+// sampleKeys sorts the keys, and keeps at most maxSampledKeyCount at even distances, with the first and the last.
+// The size of each other key is added to that of the nearest one.
+func (t *transaction) sampleKeys() {
+	order := make([]int, len(t.Keys))
+	for index := range order {
+		order[index] = index
 	}
-	return keys[:count]
+	slices.SortFunc(order, func(first, second int) int { return strings.Compare(t.Keys[first], t.Keys[second]) })
+	count, lastRank := min(len(order), maxSampledKeyCount), max(len(order)-1, 1)
+	keys, sizes := make([]string, count), make([]int, count)
+	for position := range keys {
+		keys[position] = t.Keys[order[position*lastRank/max(count-1, 1)]]
+	}
+	for rank, index := range order {
+		sizes[(rank*(count-1)+lastRank/2)/lastRank] += t.Sizes[index]
+	}
+	t.Keys, t.Sizes = keys, sizes
+}
+
+// getMeanDemand returns the count that one of transactions adds to the window of h.
+func getMeanDemand(h *head.Head, transactions []*transaction) float64 {
+	if h.Load.OwnerScore == 0 || len(transactions) == 0 {
+		return 1
+	}
+	demand := 0.0
+	for _, sampled := range transactions {
+		demand += sampled.getDemand()
+	}
+	return demand / float64(len(transactions))
 }
 
 // listOperations divides rate evenly among transactions.

@@ -17,6 +17,9 @@ const (
 	// A piece holds at least SplitEntryCount divided by one of these ratios. The second applies where inserts
 	// will soon fill it, or owners will merge it again.
 	pieceEntryRatio, growingEntryRatio = 4, 32
+	// A mean demand above bulkDemand means that large transactions dominate a head. They slow every
+	// PUT of its other tenants, so its credit is at most a quarter of a layout window.
+	bulkDemand = 1.5
 )
 
 // AdvanceWindow returns the Window and the PeakDemand for h, a revision that is about to be stored and has no maintenance running.
@@ -56,17 +59,20 @@ func (c *Conditions) AdvanceWindow(h *head.Head) (head.Window, uint64) {
 	credit := min(window.Credit, c.getMaxCredit(), time.Duration(min(h.Revision, math.MaxUint16))*c.SlowRoundTrip)
 	if len(window.Separators) > 0 {
 		credit = window.Credit
+	} else if maxCredit := settings.LayoutWindow / 4; credit > maxCredit && c.HasOwners && getMeanDemand(h, c.listTransactions(h)) > bulkDemand {
+		credit = maxCredit
 	}
 	if next.Generation = window.Generation; credit-spent >= head.CreditUnit {
 		next.Credit, next.Separators = credit-spent, window.Separators
 		return next, h.Load.PeakDemand
 	}
-	transactions := c.addFlushedTransactions(h, sampleTransactions(h))
+	transactions := c.listTransactions(h)
 	fresh := slices.DeleteFunc(slices.Clone(transactions), func(sampled *transaction) bool { return sampled.revision <= window.SampleRevision })
-	if uint64(len(fresh)) < min(window.RequestCount, maxSampleCount)/2 && elapsed < settings.LayoutWindow && h.PlanFlush(settings).IsEmpty() {
+	requestShare := 1 / getMeanDemand(h, transactions)
+	if uint64(len(fresh)) < min(uint64(requestShare*float64(window.RequestCount)), maxSampleCount)/2 && elapsed < settings.LayoutWindow && h.PlanFlush(settings).IsEmpty() {
 		return window, h.Load.PeakDemand // A flush has just taken most of the sample.
 	}
-	c.decideSplit(&next, splitter{c, h, transactions, fresh, c.listRangeReads(h.Keys, rate), rate, isSaturated})
+	c.decideSplit(&next, splitter{c, h, transactions, fresh, c.listRangeReads(h.Keys, requestShare*rate), rate, isSaturated})
 	return next, uint64(max(c.GetPeakDemand(h), rate))
 }
 
@@ -137,14 +143,14 @@ func (s splitter) listCapacities() []capacity {
 	current := s.getCapacity(s.head)
 	switch {
 	case s.isSaturated:
-	case s.hasSharedParticipant(s.head.Keys):
+	case s.hasSharedParticipant(s.head.Keys) && getByteRate(s.listOperations(s.transactions)) <= current.byteTarget:
 		return nil // The transactions would wait for that head as before, and its readers for more status objects.
 	default:
 		return []capacity{current}
 	}
 	var capacities []capacity
 	for limit := min(current.target, s.rate); len(capacities) == 0 || limit*MaxPieceCount >= s.rate; limit /= 2 {
-		capacities = append(capacities, capacity{limit, min(current.delayRate, limit)})
+		capacities = append(capacities, capacity{limit, min(current.delayRate, limit), current.byteTarget})
 	}
 	return capacities
 }
@@ -154,9 +160,12 @@ func (s splitter) listCapacities() []capacity {
 func (s splitter) proposeSeparators() []string {
 	const spareRatio = 3
 	operations := s.listOperations(s.transactions)
-	maxCount := min(MaxPieceCount, 2+maxInheritedResultCount/(len(s.head.Results)+1), len(operations))
+	maxCount := min(MaxPieceCount, 2+maxInheritedResultCount/(len(s.head.Results)+1))
+	byteCandidates := findByteCandidates(s.head, operations, s.getCapacity(s.head), maxCount/2)
+	maxCount = min(maxCount-len(byteCandidates), len(operations))
 	for _, assumed := range s.listCapacities() {
 		candidates := findCandidates(operations, assumed, int(min(spareRatio*s.rate/assumed.target/pieceRatio, float64(maxCount))))
+		candidates = slices.Compact(slices.Sorted(slices.Values(append(candidates, byteCandidates...))))
 		if len(s.selectSeparators(operations, assumed, candidates)) > 0 {
 			return candidates
 		}
@@ -218,7 +227,7 @@ func (s splitter) hasWideRewrites() bool {
 
 // listOperations treats the keys of wide rewrites as independent. Those span many heads in any layout, and wait for the slowest.
 func (s splitter) listOperations(transactions []*transaction) (independent []Operation) {
-	operations := listOperations(transactions, s.rate)
+	operations := listOperations(transactions, s.rate/getMeanDemand(s.head, transactions))
 	if !s.hasWideRewrites() {
 		addReadKeys(operations, &s.head.Load.Window)
 		return operations

@@ -6,6 +6,10 @@ import "github.com/nuvola-fleet/ledger/internal/base/config"
 // maxSmallRequestSize get about half of that, so that large intents, abandoned ones included, block no small transaction.
 const maxIntentSize, maxSmallRequestSize = 1 << 20, 16 << 10
 
+// A coarse head has coarseIntentRatio times that space for requests up to maxMediumRequestSize. An intent lasts
+// about five round trips, so the space bounds the bytes per second of the transactions that span several heads.
+const coarseIntentRatio, maxMediumRequestSize = 4, 128 << 10
+
 // IsOverloaded reports whether h must be flushed before it takes the writes of r. The
 // additional space of a coarse head is only for requests that are smaller than a flush.
 // An attempt that has locks in h gets more space still, because their queue would wait for the flush too.
@@ -42,6 +46,9 @@ func (h *Contents) findSpaceBlockers(r *Request) []Owner {
 	if requestSize > maxSmallRequestSize {
 		limit = maxIntentSize/2 + maxSmallRequestSize
 	}
+	if h.Load.IsCoarse && requestSize <= maxMediumRequestSize {
+		limit *= coarseIntentRatio
+	}
 	if largest == nil || totalSize-largestSize+min(largestSize, requestSize) <= limit {
 		return nil
 	}
@@ -59,15 +66,19 @@ func (in *Intent) GetSize() int {
 
 // GetSize returns the bytes of the keys and values in r.
 func (r *Request) GetSize() int {
-	size := getLocksSize(r.Locks)
-	for index := range r.Writes {
-		size += len(r.Writes[index].Key) + len(r.Writes[index].Value)
-	}
+	size := getLocksSize(r.Locks) + getWritesSize(r.Writes)
 	for index := range r.Reads {
 		size += len(r.Reads[index].Keys.Start) + len(r.Reads[index].Keys.End)
 	}
 	if r.Kind == KindCopy {
 		size += GetEntriesSize(r.Edit.Copy.Versions)
+	}
+	return size
+}
+
+func getWritesSize(writes []Write) (size int) {
+	for index := range writes {
+		size += len(writes[index].Key) + len(writes[index].Value)
 	}
 	return size
 }

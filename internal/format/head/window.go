@@ -4,6 +4,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/cespare/xxhash/v2"
+
 	"github.com/nuvola-fleet/ledger/internal/format/codec"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
 )
@@ -11,9 +13,13 @@ import (
 // CreditUnit is the resolution of Window.Credit.
 const CreditUnit = 100 * time.Millisecond
 
+// DemandUnitSize is the bytes of writes that use the same share of a head's flush throughput as one request does of its owner's CPU time.
+const DemandUnitSize = 3 << 10
+
 // Window is the part of Load from which package layout decides about splits and merges.
 type Window struct {
 	// RequestCount counts the Prewrites and Commits since StartedAt, without those whose attempts have aborted.
+	// In an owned head, a request counts once for each DemandUnitSize bytes of its writes, and at least once.
 	StartedAt, RequestCount uint64
 	// InsertCount is how many of them insert or append, and delete nothing.
 	InsertCount uint64
@@ -40,10 +46,19 @@ func (h *Contents) GetDueSeparators() []string {
 	return h.Load.Separators
 }
 
-func (w *Window) countRequest(r *Request) {
-	w.RequestCount++
+// getDemand returns the count of the request in which owner writes size bytes. The transaction's ID rounds it without a bias.
+func (l *Load) getDemand(owner *Owner, size int) uint64 {
+	if l.OwnerScore == 0 {
+		return 1
+	}
+	return max((uint64(size)+xxhash.Sum64(owner.ID[:])%DemandUnitSize)/DemandUnitSize, 1)
+}
+
+func (l *Load) countRequest(r *Request) {
+	w, demand := &l.Window, l.getDemand(&r.Owner, getWritesSize(r.Writes))
+	w.RequestCount += demand
 	if (r.hasOperation(OperationInsert) || r.hasOperation(OperationAppend)) && !r.hasOperation(OperationDelete) {
-		w.InsertCount++
+		w.InsertCount += demand
 	}
 	if len(r.Writes) == 0 || len(r.Reads) == 0 {
 		return
@@ -57,14 +72,14 @@ func (w *Window) countRequest(r *Request) {
 		for size < min(len(r.Span.Start), len(r.Span.End)) && r.Span.Start[size] == r.Span.End[size] {
 			size++
 		}
-		w.ReaderCount, w.ReadPrefixSize = w.ReaderCount+1, uint64(size)
+		w.ReaderCount, w.ReadPrefixSize = w.ReaderCount+demand, uint64(size)
 	}
 }
 
 // discountRequest takes back the count of the Prewrite that placed aborted.
-func (w *Window) discountRequest(aborted *Intent) {
-	if len(aborted.Writes) > 0 && w.RequestCount > 0 {
-		w.RequestCount--
+func (l *Load) discountRequest(aborted *Intent) {
+	if len(aborted.Writes) > 0 {
+		l.RequestCount -= min(l.getDemand(&aborted.Owner, aborted.GetSize()-getLocksSize(aborted.Locks)), l.RequestCount)
 	}
 }
 
