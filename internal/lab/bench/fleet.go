@@ -34,8 +34,8 @@ const (
 
 // fleetWorkload is the main job and its variants in which a publish reads.
 type fleetWorkload struct {
-	publishRead publishRead
-	omitsPolls  bool
+	publishRead                publishRead
+	omitsPolls, insertsRelease bool
 
 	orgs         []orgState
 	globalRecord watermark
@@ -184,8 +184,14 @@ func (w *fleetWorkload) drawSlug(d *driver, a arrival) uint64 {
 }
 
 func (w *fleetWorkload) runPublish(ctx context.Context, d *driver, a arrival, publish publishOperation) {
-	org := &w.orgs[publish.Org]
-	publish.ID = d.newID(a, publish.Org, publish.Channel)
+	w.runNamedPublish(ctx, d, a, "publish", publish)
+}
+
+func (w *fleetWorkload) runNamedPublish(ctx context.Context, d *driver, a arrival, name string, publish publishOperation) {
+	org, partCount := &w.orgs[publish.Org], publishPartCount
+	if publish.ID = d.newID(a, publish.Org, publish.Channel); w.insertsRelease {
+		publish.ReleaseEpoch, partCount = d.epoch, partCount+1
+	}
 	var minimum uint64
 	switch w.publishRead {
 	case readPointer:
@@ -194,10 +200,10 @@ func (w *fleetWorkload) runPublish(ctx context.Context, d *driver, a arrival, pu
 		publish.ReadKey, minimum = dataset.GlobalKey, w.globalRecord.Load()
 	case readNothing:
 	}
-	c := a.newWrite("publish", publish)
+	c := a.newWrite(name, publish)
 	c.expectedClass = classKeyExists
 	response := d.executeAttempt(ctx, attempt{
-		ID: publish.ID, Group: publish.Org, PartCount: publishPartCount, Channel: publish.Channel, Slug: publish.Slug,
+		ID: publish.ID, Group: publish.Org, PartCount: partCount, Channel: publish.Channel, Slug: publish.Slug,
 	}, c)
 	if response.ErrorClass != "" {
 		return

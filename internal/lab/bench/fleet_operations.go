@@ -20,6 +20,8 @@ type publishOperation struct {
 	Slug         uint64
 	// ReadKey, if set, is read first.
 	ReadKey string
+	// ReleaseEpoch, if set, is the epoch of a release that the publish inserts too.
+	ReleaseEpoch uint64
 	// ShouldCrash kills the instance between the prewrites and the commit point.
 	ShouldCrash bool
 }
@@ -49,7 +51,9 @@ func (o publishOperation) executeOperation(ctx context.Context, s *server, respo
 			}
 			response.ReadTimestamp = uint64(entry.Timestamp)
 		}
-		s.data.WritePublish(tx, publish)
+		if s.data.WritePublish(tx, publish); o.ReleaseEpoch != 0 {
+			releases.InsertRecord(tx, releaseKey{o.Org, o.ReleaseEpoch, publish.Version}, o.ID.Time)
+		}
 		return nil
 	}, s.data.GetPublishOptions(o.Org, o.ID)...)
 }

@@ -36,6 +36,9 @@ const statusColocated, statusDedicated = "colocated", "dedicated"
 
 const apiRaw, apiTable = "raw", "table"
 
+// tableWorkloads has the workloads that accept --api table.
+var tableWorkloads = []string{"fleet", "publish-checked", "giant-tenant", "bulk-tenant", "time-index", "hot-closure"}
+
 // ErrInvalidOptions means that Options are malformed or contradict each other.
 var ErrInvalidOptions = errors.New("invalid options")
 
@@ -109,7 +112,7 @@ func (o *Options) RegisterFlags(flags *pflag.FlagSet) {
 	flags.IntVar(&o.OrgPartitionCount, "org-partitions", o.OrgPartitionCount, "number of loaded org partitions, of similar load, or -1 for the layout of store-only mode (default: one per org, or 66 times the scale with --peers)")
 	flags.IntVar(&o.InstanceCount, "instances", o.InstanceCount, "number of instances on all machines (default: depends on the workload)")
 	flags.IntVar(&o.TopOrgCount, "top-orgs", o.TopOrgCount, "keep only this many of the busiest orgs of a fleet workload, at unchanged rates (default: all)")
-	flags.StringVar(&o.API, "api", o.API, "`API` of fleet, publish-checked and hot-closure: raw keys, or table with unique indexes and idempotency keys")
+	flags.StringVar(&o.API, "api", o.API, "`API` of "+strings.Join(tableWorkloads, ", ")+": raw keys, or table with unique indexes and idempotency keys")
 	flags.DurationVar(&o.MaxStaleness, "max-staleness", o.MaxStaleness, "give the polls of a fleet workload WithMaxStaleness of this duration")
 	flags.BoolVar(&o.IsEmpty, "empty", o.IsEmpty, "load nothing and start with one partition")
 	flags.StringVar(&o.DatasetName, "dataset", o.DatasetName, "use the dataset of this `NAME` in --store, and load it only if it is missing")
@@ -160,7 +163,7 @@ func (o *Options) validateFields() error {
 		{isInRange(o.ReadFactor, 0, 100), "--read-factor must be from 0 to 100"},
 		{isInRange(o.Zipf, 0, 2), "--zipf must be from 0 to 2"},
 		{o.API == apiRaw || o.API == apiTable, "--api must be raw or table"},
-		{o.API != apiTable || o.Workload == "fleet" || o.Workload == "publish-checked" || o.Workload == "hot-closure", "--api table requires the workload fleet, publish-checked or hot-closure"},
+		{o.API != apiTable || slices.Contains(tableWorkloads, o.Workload), "--api table requires one of the workloads " + strings.Join(tableWorkloads, ", ")},
 		{o.API != apiTable || o.StatusPlacement != statusDedicated, "--api table requires --status colocated"},
 		{o.MaxStaleness >= 0, "--max-staleness must not be negative"},
 		{o.StoreOnlyPercent == 0 || o.UsesPeers && isInRange(float64(o.StoreOnlyPercent), 0, 100), "--store-only must be from 0 to 100, and requires --peers"},

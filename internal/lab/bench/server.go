@@ -55,7 +55,7 @@ func registerOperations() {
 		abandonOperation{}, settingReadOperation{}, usageOperation{}, incrementOperation{}, chargeOperation{},
 		appendOperation{}, scanOperation{}, bareGetOperation{}, deviceInsertOperation{},
 		churnOperation{}, churnPageOperation{}, clockOperation{}, openOperation{}, generatedOperation{}, linkFaultOperation{}, watchOperation{},
-		feedOperation{}, ownerCheckOperation{},
+		feedOperation{}, ownerCheckOperation{}, bulkOperation{}, heartbeatOperation{}, staleAgentsOperation{},
 	} {
 		gob.RegisterName(fmt.Sprint(index), value)
 	}
