@@ -10,7 +10,14 @@ var ErrBacklog = fmt.Errorf("%w, as the partition has more writes than it can ap
 
 // IsBacklogTooLong reports whether a write with remaining until its deadline stays out of a head's queue, whose queuedCount
 // requests have medianAge. A few requests may be slow for reasons of their own, and a slow store delays any count alike.
+//
+// roundTrip follows a slowdown of the store only after some replies. Until medianAge reaches signalMemory, the queue may
+// have waited for nothing but the first slow PUTs, so it refuses only the writes that it would probably answer too late.
 func IsBacklogTooLong(queuedCount int, medianAge, roundTrip, remaining time.Duration) bool {
-	const minCount, minRoundTripCount, ageFactor = 16, 4, 16
+	const minCount, minRoundTripCount = 16, 4
+	ageFactor := time.Duration(16)
+	if medianAge < signalMemory {
+		ageFactor = 4
+	}
 	return queuedCount >= minCount && medianAge > minRoundTripCount*roundTrip && remaining < ageFactor*medianAge
 }
