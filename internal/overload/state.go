@@ -131,6 +131,15 @@ func (s *State) HasMetOverload() bool {
 	return s.limit.isActive() || s.peerRefusal.isRaised() || s.isOverloadedLocked()
 }
 
+// getOwnStorePressureLocked returns the pressure that fewer calls of this instance would lower.
+// A member that reaches the owners sends its store requests for the calls of the whole fleet, and its own commits need none.
+func (s *State) getOwnStorePressureLocked() float64 {
+	if s.environment.HasPeers && !s.IsFallingBack() {
+		return s.store.getQueuePressure()
+	}
+	return s.store.getPressure()
+}
+
 func (s *State) needsSamplesLocked() bool {
 	return s.watcherCount > 0 || s.limit.needsSamples(s.calls.runningCount, s.store.getPressure())
 }
@@ -156,7 +165,7 @@ func (s *State) applySample(lag time.Duration) bool {
 	defer s.mutex.Unlock()
 	now := time.Now()
 	s.limit.applySample(limitSample{
-		cpuPressure: s.getPressureOf(s.GetLag()), storePressure: s.store.getPressure(), idleTime: now.Sub(s.calls.progressAt),
+		cpuPressure: s.getPressureOf(s.GetLag()), storePressure: s.getOwnStorePressureLocked(), idleTime: now.Sub(s.calls.progressAt),
 		runningCount: s.calls.runningCount, waitingCount: s.calls.countWaiters(), hasPeers: s.environment.HasPeers,
 	}, now)
 	s.store.applyLimit(s.limit.value, now)

@@ -28,6 +28,7 @@ const (
 type storeLoad struct {
 	// refusedShare is the share of the answered operations that were refused before their answer.
 	refusedShare      float64
+	refusedAt         time.Time
 	median, minMedian time.Duration
 	// maxSlowMedian is the highest median that a slow store explains, or 0 while the latency is not inflated.
 	maxSlowMedian time.Duration
@@ -51,11 +52,20 @@ func (l *storeLoad) getInflation() float64 {
 	return float64(l.median) / float64(max(inflationFactor*l.minMedian, minInflatedLatency))
 }
 
-func (l *storeLoad) getPressure() float64 {
+func (l *storeLoad) getQueuePressure() float64 {
 	if l.isQueueing {
-		return max(l.refusedShare/overloadedShare, l.getInflation())
+		return l.getInflation()
 	}
-	return l.refusedShare / overloadedShare
+	return 0
+}
+
+func (l *storeLoad) getPressure() float64 {
+	return max(l.refusedShare/overloadedShare, l.getQueuePressure())
+}
+
+// isRefusing needs a recent refusal, because the share of an instance with few requests falls slowly.
+func (l *storeLoad) isRefusing() bool {
+	return l.refusedShare >= sporadicShare && time.Since(l.refusedAt) < objectMemory
 }
 
 func (l *storeLoad) addLatency(median, tail time.Duration, isLimited bool) {
@@ -100,14 +110,24 @@ func (s *State) RecordStoreLatency(median, tail time.Duration) {
 func (s *State) RecordStoreAnswer(wasRefused bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.store.refusedShare = addToShare(s.store.refusedShare, wasRefused, storeSampleCount)
+	if s.store.refusedShare = addToShare(s.store.refusedShare, wasRefused, storeSampleCount); wasRefused {
+		s.store.refusedAt = time.Now()
+	}
+}
+
+// IsStoreRefusing reports whether the store refuses more than sporadic requests. Each request
+// that only saves time then displaces one that a call needs.
+func (s *State) IsStoreRefusing() bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.store.isRefusing()
 }
 
 // IsQueuedReply reports whether a GET of name with latency has probably waited in a queue of the store. That needs
 // more than sporadic refusals, of the store or for that object, and a latency that the store has lately not had.
 func (s *State) IsQueuedReply(name string, latency time.Duration) bool {
 	s.mutex.Lock()
-	bound, isRefusing := min(s.store.unqueuedLatencies[0], s.store.unqueuedLatencies[1]), s.store.refusedShare >= sporadicShare
+	bound, isRefusing := min(s.store.unqueuedLatencies[0], s.store.unqueuedLatencies[1]), s.store.isRefusing()
 	s.mutex.Unlock()
 	return bound > 0 && latency > bound && (isRefusing || s.Objects.GetInterval(name) > 0)
 }

@@ -4,6 +4,8 @@ import "time"
 
 // Read replicas. See journal/read-replicas.md.
 const (
+	// RefusedFetchIntervalFactor lengthens OwnerFetchInterval to about one median round trip while the store refuses requests.
+	RefusedFetchIntervalFactor = 5
 	// OwnerFetchInterval is between an owner's GETs of one head, and ReplicaFetchInterval between
 	// a replica's calls to the owner. A strong read waits for half of each on average.
 	OwnerFetchInterval   = Interval(10 * time.Millisecond)

@@ -15,7 +15,7 @@ func runHedged[Result any](ctx context.Context, s instance.Services, delay time.
 	defer cancel()
 	var hedged atomic.Pointer[Result]
 	timer := time.AfterFunc(delay, func() {
-		if !s.Overload.TakeToken(overload.GetPriority(ctx), 0) {
+		if s.Overload.IsStoreRefusing() || !s.Overload.TakeToken(overload.GetPriority(ctx), 0) {
 			return
 		}
 		s.Tasks.StartGoroutine(func(context.Context) {

@@ -106,7 +106,7 @@ func (s *replicaServer) serveNewNodes(ctx context.Context, d *codec.Decoder, e *
 	if err := d.FinishDecoding(); err != nil || !found || f.latest.Load() == nil {
 		return err
 	}
-	view, mayLoadLeaves := f.latest.Load(), !s.Overload.IsShortOfCPU()
+	view, mayLoadLeaves := f.latest.Load(), !s.Overload.IsShortOfCPU() && !s.Overload.IsStoreRefusing()
 	roots := [...]tree.Root{tree.SectionLive: view.LiveRoot, tree.SectionHistory: view.HistoryRoot}
 	nodes = slices.DeleteFunc(nodes, func(node newNode) bool {
 		keys := node.keys.IntersectRange(getSectionKeys(node.section, id.bounds))

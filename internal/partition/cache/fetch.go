@@ -50,7 +50,9 @@ func (h storedHead) FindViewLocked(freshness delivery.Freshness) *delivery.View 
 
 func (h storedHead) GetFetchInterval(outstandingCount int) (interval time.Duration, isBlocked bool) {
 	if h.store.Settings.Peers != nil {
-		interval = h.store.GetDelay(policy.OwnerFetchInterval)
+		if interval = h.store.GetDelay(policy.OwnerFetchInterval); h.store.Overload.IsStoreRefusing() {
+			interval *= policy.RefusedFetchIntervalFactor
+		}
 	}
 	maxCount := int(delivery.MaxFetchCount * h.store.GetSpareShare())
 	return interval, outstandingCount > 0 && (outstandingCount >= maxCount || h.store.Overload.IsFallingBack() || h.store.IsCongested(h.GetName(h.start)))
