@@ -32,3 +32,44 @@ With a series of probes, three runs of three were under 500 ms from 20 s on.
 | **A series, repeated after 2, 4, ... 60 s while the median is above 100 ms** | 120 of 120 runs moved the heads, and 120 of 120 moved none when all members were slow |
 
 A series ends once three more probes were slow than not, or the reverse. A probe costs 8 PUTs, so a member with units spends about 24 PUTs per minute on a store that is always slow (computed).
+
+## The store becomes five times slower
+
+I expected a deadline check with the old round trip. It was the backlog rule: the queue behind the first slow PUTs was older than four *old* round trips, so the owner refused 150 to 200 writes. Callers
+then throttled the head, down to 44 writes per second, and sent no Commit with under 2 s left. A queue that is younger than 1 s now refuses only the writes with less than four times its age left.
+
+| | Failed publishes of 3,000 in the first 5 s |
+| --- | --- |
+| Before all changes here | 371, of which 93 were unknown |
+| With 16 MiB instead of 1 MiB in a flush's outstanding PUTs | 264. The flush was not the cause |
+| **The backlog rule**, four runs | 0, 0, 0 and 3 |
+
+**Still open:** all of this load goes to one head, which grows to 2.5 MB on the slow store and then splits. In the traced runs that split came after 7 s, and took the p99 to 3 s for a second. The run with 3 failures
+had an error from a piece of a split. A store that becomes over ten times slower still meets the backlog rule.
+
+## The bucket limits its GETs
+
+`TestVirtual -peers -api=table -scale=0.05 -profile=realistic,bucket-limit=0.1 -warm-up=15s -duration=15s` admits 550 GETs per second. Without a limit it sends 740, of which 320 load nodes into cold caches.
+
+A member's GETs serve the reads of the whole fleet. Limiting its own calls to 3 lowered no load, and refused commits that needed hardly a GET. Late reads were hedged to members without their nodes, which doubled the node GETs.
+
+| Each row adds to the one above | Publishes | Polls | Lookups | Unknown outcomes | GETs sent per second |
+| --- | --- | --- | --- | --- | --- |
+| Before | 41% | 88% | 21% | 2 | 1,300 |
+| Refusals do not limit the calls of a member that reaches the owners | 78% | 81% | 67% | 7 | 1,600 |
+| **While the store refuses: no hedges to peers, no prefetch of leaves, and a fifth of the GETs of a head**, two runs | 94%, 93% | 90%, 93% | 87%, 90% | 40, 82 | 1,090, 1,460 |
+
+The second row and the first run of the third also ignored a growing latency, which still limits a member. The three parts of the third row were not measured apart.
+
+**This misses the target of 99.9%, and it costs unknown outcomes:** Commits that admission used to refuse now wait at the owner. With `-scale=0.02 -records=20000 -warm-up=10s -duration=12s`, seeds 1 and 2:
+
+| | `bucket-limit=0.05`: publishes | Polls | Unknown | `0.03`: publishes | Polls | Unknown |
+| --- | --- | --- | --- | --- | --- | --- |
+| Before | 71%, 73% | 94%, 92% | 0, 0 | 24%, 24% | 43%, 50% | 14, 2 |
+| **Now** | 97%, 93% | 95%, 88% | 12, 25 | 60%, 64% | **24%, 23%** | **102, 83** |
+| And a write's node GETs are retried without tokens | 93%, 90% | 91%, 83% | 36, 24 | 59%, 51% | 33%, 13% | 125, 140 |
+| Or those of an owner's flush are | 96%, 90% | 96%, 82% | 11, 26 | 64%, 68% | 36%, 42% | 74, 87 |
+| Or no Commit is sent with under 2 s left | 87%, 76% | 87%, 85% | 2, 1 | 56%, 77% | 31%, 23% | 117, 135 |
+
+None of the last three is clearly better, so none is kept. After 6 s at four times the load with `bucket-limit=0.05`, every publish and poll of the next 8 s was answered, against 49% and 77% before.
+Next to try: an owner that refuses a Commit, finally, once it has waited half of its time for nodes or for a flush, and has been in no PUT.
