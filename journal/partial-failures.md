@@ -73,3 +73,20 @@ The second row and the first run of the third also ignored a growing latency, wh
 
 None of the last three is clearly better, so none is kept. After 6 s at four times the load with `bucket-limit=0.05`, every publish and poll of the next 8 s was answered, against 49% and 77% before.
 Next to try: an owner that refuses a Commit, finally, once it has waited half of its time for nodes or for a flush, and has been in no PUT.
+
+## A store of 2 to 6 ms
+
+Not fixed. A batch forms only during the previous PUT, and flushes end sooner, so each carries less.
+
+| Store | Head PUTs per second | Node PUTs | GETs | $ per million commits | `publish` p50 / p99, ms |
+| --- | --- | --- | --- | --- | --- |
+| 20 to 80 ms | 19 | 160 | 200 | 1.81 | 82 / 138 |
+| 2 to 6 ms | 230 | 220 | 400 | 4.32 | 6 / 19 |
+| 2 to 6 ms, and `planGroupCommit` waits until 16 ms after the last PUT began | 77 | 220 | 1,050 | 3.06 | 9 / 20 |
+
+The larger batches earn polls, which are useless beside a deliberate wait. Without them the cost would be about 2.6 (computed). The wait is not kept, because closed loops over several heads may lose
+most of their throughput to it, and that was not measured.
+
+## Already met
+
+With a third of 30 members cut off from their peers, and with growth from 20 to 200 members in 9 s, one run each met its p99 before these changes.

@@ -15,9 +15,9 @@ var ErrBacklog = fmt.Errorf("%w, as the partition has more writes than it can ap
 // have waited for nothing but the first slow PUTs, so it refuses only the writes that it would probably answer too late.
 func IsBacklogTooLong(queuedCount int, medianAge, roundTrip, remaining time.Duration) bool {
 	const minCount, minRoundTripCount = 16, 4
-	ageFactor := time.Duration(16)
+	requiredTime := 16 * medianAge
 	if medianAge < signalMemory {
-		ageFactor = 4
+		requiredTime = 4 * medianAge
 	}
-	return queuedCount >= minCount && medianAge > minRoundTripCount*roundTrip && remaining < ageFactor*medianAge
+	return queuedCount >= minCount && medianAge > minRoundTripCount*roundTrip && remaining < requiredTime
 }
