@@ -82,6 +82,7 @@ func (s *swapper) measureSwap(swap Swap) (putCount, getCount int64, duration tim
 	}
 	s.eTag, duration = current.ETag, time.Since(startedAt)
 	time.Sleep(100 * time.Millisecond)
+	synctest.Wait() // It orders the requests that have outlived the swap before the caller's changes to s.store.
 	return s.store.putCount.Swap(0), s.store.getCount.Swap(0), duration
 }
 
