@@ -163,3 +163,8 @@ The suite's own test runs it on 16 deliberately defective stores, and requires t
   creation 2.8 ms (one run of 300 each). Power loss itself was not tested.
 - **No header in the file.** Storing the ETag would make LIST cheaper, but plain files can be inspected and copied with
   ordinary tools.
+
+## Azure
+
+`azurestore` stays on azblob 1.6: 1.8 links Apache Arrow and upgrades Pebble's dependencies. `storeurl` does not import it, so only `cmd/ledger` links the SDK.
+A 4xx without `x-ms-error-code` has an unknown effect. Azure's ETags change with every PUT. Not done: Entra credentials on the command line, and a body checksum beyond TLS and Ledger's own.

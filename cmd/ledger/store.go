@@ -3,10 +3,12 @@ package main
 import (
 	"errors"
 	"os"
+	"strings"
 
 	"github.com/spf13/cobra"
 
 	"github.com/nuvola-fleet/ledger/objectstore"
+	"github.com/nuvola-fleet/ledger/objectstore/azurestore"
 	"github.com/nuvola-fleet/ledger/objectstore/storeurl"
 )
 
@@ -46,6 +48,13 @@ func openStore(command *cobra.Command) (objectstore.Store, error) {
 }
 
 func openStoreURL(command *cobra.Command, storeURL string) (objectstore.Store, error) {
+	if strings.HasPrefix(storeURL, azurestore.URLPrefix) {
+		store, err := azurestore.OpenStore(storeURL)
+		if err != nil {
+			return nil, usageError{err}
+		}
+		return store, nil
+	}
 	store, err := storeurl.OpenStore(command.Context(), storeURL)
 	if errors.Is(err, storeurl.ErrInvalidURL) {
 		return nil, usageError{err}
