@@ -168,3 +168,8 @@ The suite's own test runs it on 16 deliberately defective stores, and requires t
 
 `azurestore` stays on azblob 1.6: 1.8 links Apache Arrow and upgrades Pebble's dependencies. `storeurl` does not import it, so only `cmd/ledger` links the SDK.
 A 4xx without `x-ms-error-code` has an unknown effect. Azure's ETags change with every PUT. Not done: Entra credentials on the command line, and a body checksum beyond TLS and Ledger's own.
+
+## Directory buckets
+
+The adapter sorts a whole listing, so `ListPage` keeps its order and no caller changes. If real listings exceed the request timeout, drop the order from the contract
+and sort in `storeio.Client.ListObjects` and `listExports`. The stand-in has no directory-bucket mode: `directory_bucket_test.go` has a mock, which the SDK's client also uses.

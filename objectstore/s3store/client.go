@@ -43,6 +43,8 @@ type bucketClient struct {
 	httpClient  s3.HTTPClient
 	credentials aws.CredentialsProvider // nil sends unsigned requests.
 	signer      s3.HTTPSignerV4
+	// usesSessions means that credentials are those of a directory bucket's session.
+	usesSessions bool
 
 	bucketURL     url.URL
 	header        http.Header // Part of every request.
@@ -93,18 +95,22 @@ func newBucketClient(ctx context.Context, options s3.Options, bucket string, clo
 	maps.Copy(client.header, resolved.Headers)
 	authOptions, _ := auth.GetAuthOptions(&resolved.Properties)
 	for _, option := range authOptions {
-		if option.SchemeID == auth.SchemeIDSigV4 || option.SchemeID == "sigv4" {
+		requiresSession := option.SchemeID == "sigv4-s3express"
+		if requiresSession || option.SchemeID == auth.SchemeIDSigV4 || option.SchemeID == "sigv4" {
 			if name, isSet := smithyhttp.GetSigV4SigningName(&option.SignerProperties); isSet {
 				client.signingName = name
 			}
 			if region, isSet := smithyhttp.GetSigV4SigningRegion(&option.SignerProperties); isSet {
 				client.signingRegion = region
 			}
+			if requiresSession {
+				client.enableSessions()
+			}
 			return client, nil
 		}
 	}
 	if len(authOptions) > 0 {
-		return nil, fmt.Errorf("%w: bucket %q requires the signature scheme %s; use a general purpose bucket",
+		return nil, fmt.Errorf("%w: bucket %q requires the signature scheme %s; use a general purpose or directory bucket",
 			ErrInvalidOptions, bucket, authOptions[0].SchemeID)
 	}
 	return client, nil
@@ -171,7 +177,7 @@ func (c *bucketClient) newHTTPRequest(ctx context.Context, input *request) *http
 	if input.operation == operationPut {
 		httpRequest.Method = http.MethodPut
 		httpRequest.Header["Content-Type"] = []string{"application/octet-stream"}
-		checksumHeader, checksum := computeChecksum(input.body)
+		checksumHeader, checksum := c.computeChecksum(input.body)
 		httpRequest.Header[checksumHeader] = []string{base64.StdEncoding.EncodeToString(checksum)}
 		payloadHash = unsignedPayload
 		if target.Scheme != "https" {
@@ -193,9 +199,9 @@ func (c *bucketClient) newHTTPRequest(ctx context.Context, input *request) *http
 	return httpRequest
 }
 
-// computeChecksum prefers MD5, which every compatible server verifies. FIPS mode forbids it.
-func computeChecksum(body []byte) (headerName string, checksum []byte) {
-	if fips140.Enabled() {
+// computeChecksum prefers MD5, which every compatible server verifies. FIPS mode and directory buckets forbid it.
+func (c *bucketClient) computeChecksum(body []byte) (headerName string, checksum []byte) {
+	if fips140.Enabled() || c.signingName == directorySigningName {
 		return "X-Amz-Checksum-Crc32", binary.BigEndian.AppendUint32(nil, crc32.ChecksumIEEE(body))
 	}
 	digest := md5.Sum(body)

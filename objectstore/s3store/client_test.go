@@ -112,9 +112,8 @@ func TestNewStoreFromClientRejectsUnsupportedConfiguration(t *testing.T) {
 		bucket  string
 		options s3.Options
 	}{
-		"directory bucket": {"bucket--use1-az4--x-s3", s3.Options{}},
-		"middleware":       {"bucket", s3.Options{APIOptions: []func(*middleware.Stack) error{smithyhttp.SetHeaderValue("Name", "value")}}},
-		"interceptor":      {"bucket", s3.Options{Interceptors: smithyhttp.InterceptorRegistry{BeforeSigning: make([]smithyhttp.BeforeSigningInterceptor, 1)}}},
+		"middleware":  {"bucket", s3.Options{APIOptions: []func(*middleware.Stack) error{smithyhttp.SetHeaderValue("Name", "value")}}},
+		"interceptor": {"bucket", s3.Options{Interceptors: smithyhttp.InterceptorRegistry{BeforeSigning: make([]smithyhttp.BeforeSigningInterceptor, 1)}}},
 	} {
 		test.options.Region, test.options.Credentials, test.options.HTTPClient = defaultRegion, testCredentials, &requestRecorder{}
 		if _, err := NewStoreFromClient(s3.New(test.options), test.bucket, ""); !errors.Is(err, ErrInvalidOptions) {

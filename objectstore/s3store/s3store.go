@@ -47,7 +47,7 @@ func (s *Store) GetObject(ctx context.Context, name string, cachedETag objectsto
 	if err := objectstore.ValidateName(name); err != nil {
 		return objectstore.Object{}, err
 	}
-	if storehint.HasHint(ctx, storehint.ErasureEnd) {
+	if storehint.HasHint(ctx, storehint.ErasureEnd) && !s.isDirectoryBucket() { // A directory bucket has no versioning.
 		if err := s.checkSuspendedVersioning(ctx); err != nil {
 			return objectstore.Object{}, err
 		}
@@ -95,6 +95,15 @@ func (s *Store) ListObjects(ctx context.Context, prefix, token string) (objectst
 	if err := objectstore.ValidatePrefix(prefix); err != nil {
 		return objectstore.ListPage{}, err
 	}
+	if s.isDirectoryBucket() {
+		return s.listDirectoryBucket(ctx, prefix)
+	}
+	return s.listPage(ctx, prefix, token)
+}
+
+func (s *Store) isDirectoryBucket() bool { return s.clients[0].signingName == directorySigningName }
+
+func (s *Store) listPage(ctx context.Context, prefix, token string) (objectstore.ListPage, error) {
 	keyPrefix := s.keyPrefix + prefix
 	input := request{operation: operationList, query: url.Values{"list-type": {"2"}, "prefix": {keyPrefix}}}
 	if token != "" {

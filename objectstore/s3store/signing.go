@@ -32,6 +32,9 @@ func (c *bucketClient) signRequest(httpRequest *http.Request) (signingInput, err
 	}
 	ctx := httpRequest.Context()
 	credentials, err := c.credentials.Retrieve(ctx)
+	if errors.Is(err, objectstore.ErrRejected) {
+		return signingInput{}, err
+	}
 	if isRetrievalRefused(err) {
 		return signingInput{}, fmt.Errorf("%w: retrieve credentials: %w", objectstore.ErrRejected, err)
 	}
@@ -40,7 +43,11 @@ func (c *bucketClient) signRequest(httpRequest *http.Request) (signingInput, err
 		return signingInput{}, errors.Join(fmt.Errorf("retrieve credentials: %s", err.Error()), ctx.Err())
 	}
 	signingTime := time.Now().Add(time.Duration(c.clock.signingOffset.Load()))
-	err = c.signer.SignHTTP(ctx, credentials, httpRequest, httpRequest.Header.Get(payloadHashHeader), c.signingName, c.signingRegion, signingTime, disablePathEscaping)
+	signingCredentials := credentials
+	if c.usesSessions {
+		httpRequest.Header[sessionTokenHeader], signingCredentials.SessionToken = []string{credentials.SessionToken}, ""
+	}
+	err = c.signer.SignHTTP(ctx, signingCredentials, httpRequest, httpRequest.Header.Get(payloadHashHeader), c.signingName, c.signingRegion, signingTime, disablePathEscaping)
 	if err != nil {
 		return signingInput{}, fmt.Errorf("sign request: %w", err)
 	}
