@@ -12,7 +12,7 @@ var tableMutations = []Mutation{
 		{"internal/format/head/fence.go", `fence.Subject == "" || `, ``},
 	}},
 	{"bulk-load-ignores-duplicates", "table", "TestBulkLoadOfInvalidRecordWritesNothing", []Edit{
-		{"table/bulk_duplicates.go", `len(c.equal) > 1`, `entry.Key < previousKey`},
+		{"table/bulk_duplicates.go", `len(c.equal) > 1`, `false`},
 	}},
 	{"bulk-load-writes-no-manifest", "table", "TestBulkLoadedTablesAcceptReadsAndWrites", []Edit{
 		{"table/bulk_load.go", `encodedManifest == ""`, `true`},
