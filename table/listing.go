@@ -15,6 +15,7 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
 	"github.com/nuvola-fleet/ledger/internal/format/tree"
 	"github.com/nuvola-fleet/ledger/internal/indexing"
+	"github.com/nuvola-fleet/ledger/internal/jobs/removal"
 	"github.com/nuvola-fleet/ledger/internal/jobs/schema"
 	"github.com/nuvola-fleet/ledger/internal/read"
 )
@@ -182,6 +183,7 @@ func (l listing[K, V]) ListPage(ctx context.Context, db *ledger.DB, query Query,
 				return errUnversioned
 			}
 			if cursor == "" {
+				r.options.MinTimestamp = max(r.options.MinTimestamp, removal.NewRemover(e).SelectMinCursorTimestamp(r.scan.Keys))
 				if err := r.coverRecords(ctx, e); err != nil {
 					return err
 				}
