@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -12,6 +13,7 @@ import (
 	"github.com/nuvola-fleet/ledger/admin"
 	"github.com/nuvola-fleet/ledger/internal/base/config"
 	"github.com/nuvola-fleet/ledger/internal/lab/jobtest"
+	"github.com/nuvola-fleet/ledger/internal/lab/scenario"
 	"github.com/nuvola-fleet/ledger/table"
 )
 
@@ -89,24 +91,56 @@ func TestParentOperationsSucceedAtEveryStepOfDrop(t *testing.T) {
 	}
 }
 
-// An import needs no dropped data unless its input has a record of that table.
+// An import needs no dropped data unless its input has a record of that table. The drop finishes before each request of the import in turn.
 func TestImportBesideRunningDrop(t *testing.T) {
-	for parent, expected := range map[string]struct {
-		err   error
-		title string
-	}{"acme": {nil, "first"}, "globex": {table.ErrSchemaMismatch, "second"}} {
-		runDeployment(t, 1, func(t *testing.T, d deployment) {
-			ctx, db, key := t.Context(), d.openDatabase(), agentKey{parent, 1}
-			var export bytes.Buffer
-			requireResult(commitWrites(t, db, putDraftAndTitles))(t)
-			requireResult(Orgs.ExportParent(ctx, db, parent, &export, table.ExportOptions{}))(t)
-			requireResult(commitWrites(t, db, func(tx *ledger.Tx) { titles.PutRecord(tx, key, "second") }))(t)
-			requireSuccess(t, table.MarkTableDropping(ctx, db, "orgs/drafts"))
-			_, err := Orgs.ImportParent(ctx, db, parent, &export, table.ImportOptions{JobID: "import", Overwrite: true})
-			requireSuccess(t, drafts.DropTable(ctx, db, jobtest.WithNewID()))
-			requireError(t, err, expected.err)
-			requireTitle(t, db, key, expected.title)
-		})
+	for _, parent := range []string{"acme", "globex"} {
+		for requestIndex, isLast := int64(0), false; !isLast && !t.Failed(); requestIndex++ {
+			runDeployment(t, 1, func(t *testing.T, d deployment) {
+				ctx, db, key := t.Context(), d.openDatabase(), agentKey{parent, 1}
+				var export bytes.Buffer
+				requireResult(commitWrites(t, db, putDraftAndTitles))(t)
+				requireResult(Orgs.ExportParent(ctx, db, parent, &export, table.ExportOptions{}))(t)
+				requireResult(commitWrites(t, db, func(tx *ledger.Tx) { titles.PutRecord(tx, key, "second") }))(t)
+				requireSuccess(t, table.MarkTableDropping(ctx, db, "orgs/drafts"))
+				connection := scenario.NewConnection(d.database.GetStore())
+				importer := requireResult(ledger.OpenDatabase(ctx, connection, ledger.WithOperationTimeout(time.Hour)))(t)
+				defer func() { requireSuccess(t, importer.Close(ctx)) }()
+				var requestCount atomic.Int64
+				suspension := connection.SuspendRequests(func(scenario.Request) bool { return requestCount.Add(1) > requestIndex })
+				finished := make(chan struct{})
+				var err error
+				go func() {
+					defer close(finished)
+					_, err = Orgs.ImportParent(ctx, importer, parent, &export, table.ImportOptions{JobID: "import", Overwrite: true})
+				}()
+				select {
+				case <-suspension.GetMatched():
+				case <-finished:
+					isLast = true
+				}
+				hasStarted := len(requireResult(collectRecords(admin.ListJobs(ctx, db, admin.ListJobsOptions{})))(t)) > 0
+				requireSuccess(t, drafts.DropTable(ctx, db, jobtest.WithNewID()))
+				suspension.ReleaseRequests()
+				<-finished
+				switch {
+				case errors.Is(err, ledger.ErrJobSuperseded) && parent == "acme": // The job of the drop has started after that of the import.
+					requireResult(admin.CancelJob(ctx, db, "import"))(t)
+					requireTitle(t, db, key, "second")
+				case parent == "acme" || err == nil && !isLast:
+					requireSuccess(t, err)
+					requireTitle(t, db, key, "first")
+					if parent == "globex" { // The import has followed the drop, and created the table again.
+						requireResult(drafts.LoadRecord(ctx, db, parent))(t)
+					}
+				default:
+					requireError(t, err, table.ErrSchemaMismatch)
+					requireTitle(t, db, key, "second")
+				}
+				if errors.Is(err, ledger.ErrJobSuperseded) && !hasStarted {
+					t.Errorf("requestIndex=%d: err=%v, expected no refusal of an import whose job has not started", requestIndex, err)
+				}
+			})
+		}
 	}
 }
 

@@ -73,10 +73,8 @@ func runJob(ctx context.Context, r *recordremoval.RecordRange, request jobs.Requ
 	defer func() { checked.Close(ctx) }()
 	request.Scope, request.Description = p.SelectKeys(parameters.Excluded, nil, true), fmt.Sprint(p.GroupName, " ", catalog.DescribeKey(p.Key))
 	request.PrepareStart = func(ctx context.Context) (_ func(*jobs.Batch) error, err error) {
-		if checkTimestamp, err = getCurrentTimestamp(ctx, r); err == nil {
-			checked.Close(ctx)
-			checked, err = newPlan(ctx, checkTimestamp)
-		}
+		checked.Close(ctx)
+		checked, checkTimestamp, err = planFromPresent(ctx, r, newPlan)
 		if isChecked = err == nil; errors.Is(err, ledger.ErrKeyExists) {
 			err = fmt.Errorf("%w; nothing was changed", err)
 		}
@@ -103,6 +101,20 @@ func runJob(ctx context.Context, r *recordremoval.RecordRange, request jobs.Requ
 		err = fmt.Errorf("%w; the parent may be partly changed, so repeat the call with the job ID %q, or cancel that job to revert its writes", err, record.ID)
 	}
 	return report, err
+}
+
+// planFromPresent returns the changes from the current state, and its timestamp.
+// It starts again if a change of the catalog, such as the end of a drop, may have removed the history at that timestamp.
+func planFromPresent(ctx context.Context, r *recordremoval.RecordRange, newPlan planner) (plan changePlan, timestamp uint64, err error) {
+	for {
+		if timestamp, err = getCurrentTimestamp(ctx, r); err != nil {
+			return changePlan{}, 0, err
+		}
+		if plan, err = newPlan(ctx, timestamp); !errors.Is(err, ledger.ErrHistoryUnavailable) || plan.ParentWriter == nil || plan.Finder.Catalog.Timestamp <= timestamp {
+			return plan, timestamp, err
+		}
+		plan.Close(ctx)
+	}
 }
 
 // commitPlan is the jobs.Runner of newPlan.
