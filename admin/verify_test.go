@@ -57,7 +57,7 @@ func TestVerifyNamesEveryDamagedObject(t *testing.T) {
 	var previousBody []byte
 	var values []string
 	for _, info := range listObjects(t, store) {
-		if info.Name == "probe" || info.Name == "descriptor-created" || strings.HasPrefix(info.Name, "imports/") || strings.HasSuffix(info.Name, "/last-loaded-timestamp") {
+		if info.Name == "probe" || info.Name == "descriptor-created" || strings.HasPrefix(info.Name, "imports/") {
 			continue
 		}
 		object, err := store.GetObject(t.Context(), info.Name, objectstore.NoETag)
@@ -65,6 +65,9 @@ func TestVerifyNamesEveryDamagedObject(t *testing.T) {
 		flipped := slices.Clone(object.Body)
 		flipped[len(flipped)/2] ^= 1
 		for _, body := range [][]byte{nil, flipped, object.Body[:len(flipped)-1], reclaimedMarker, previousBody} {
+			if body == nil && strings.HasSuffix(info.Name, "/last-loaded-timestamp") {
+				continue // The object is optional.
+			}
 			checkFaults(t, damagedStore{store, map[string][]byte{info.Name: body}}, info.Name)
 		}
 		// Two versions may have equal values, so only other kinds are misplaced.

@@ -21,6 +21,9 @@ Seed 200867 failed again after that. Its feed took 4.5 s for each of seven trans
 so any fixed timeout fails at some backlog. The check now gives such a feed 30 s for each further change. Every other feed still has 30 s in all.
 Seed 211429 failed in about half of its runs for the same reason: its unordered feed steadily delivered 90 batches of 4 changes in 30 s.
 
+That timeout alone would accept a feed that delivers one change every 29 s. `checkFeedBacklog` therefore repeats each such feed on a cold instance with the same cache and the default batch size, with 30 s in all.
+With the old timeout, seeds 125126, 200867, 203728 and 211429 still fail. All seven pass the new check in four runs each, so the slowness needs the batch size of the tests.
+
 ## Appends beside a large transaction
 
 The changes of a transaction above 9 MiB precede the others of their timestamp. Its append could so overtake a lower key of the same stream.

@@ -114,8 +114,11 @@ func TestSequentialWritersOfOneOwnerShareEveryPut(t *testing.T) {
 			time.Sleep(10 * time.Microsecond)
 		}
 		group.Wait()
-		owner := f.findOwner(caller, "a")
-		if putCount := len(owner.GetRequests(c.matchHead(scenario.MethodPut, "a"))) - int(f.sumCounters("store.events:copy")); putCount > maxPutCount {
+		bodies := map[string]bool{} // The copies of one PUT have the same body.
+		for _, put := range f.findOwner(caller, "a").GetRequests(c.matchHead(scenario.MethodPut, "a")) {
+			bodies[string(put.Body)] = true
+		}
+		if putCount := len(bodies); putCount > maxPutCount {
 			c.t.Errorf("commitCount=%d per writer: putCount=%d, expected at most %d", commitCount, putCount, maxPutCount)
 		}
 	})

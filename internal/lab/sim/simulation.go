@@ -187,6 +187,8 @@ func (s *simulation) runPhases(runClients func(), readFinalState func(reader *pr
 	}
 	time.Sleep(max(time.Until(idleEnd), 0) + replyTimeout)
 
+	s.checkFeedBacklog()
+
 	// A cold instance that applies no other's requests reads the final state.
 	s.mutex.Lock()
 	reader := s.startProcessLocked(instanceCount, ledger.WithoutCreate(), ledger.WithoutCombinerRole())

@@ -22,6 +22,7 @@ const (
 	requiredTimeout      = 30 * time.Second
 	finalAdminTimeout    = 10 * time.Minute
 	finalReadConcurrency = 128
+	recoveryKeySuffix    = "recovered"
 )
 
 // Cluster is a set of instances on one database.
@@ -178,7 +179,7 @@ func (g *generator) generateRecoveryRequests(instanceCount int) []checker.Reques
 		request.Steps = append(request.Steps, step)
 	}
 	// No earlier request wrote recoveryKey.
-	recoveryKey := g.prefix + "recovered"
+	recoveryKey := g.prefix + recoveryKeySuffix
 	for _, key := range slices.Concat(g.registers, []string{g.sharedKey, recoveryKey}) {
 		addStep(checker.Step{Action: checker.ActionPut, Key: key})
 	}
@@ -195,12 +196,28 @@ func (g *generator) generateRecoveryRequests(instanceCount int) []checker.Reques
 		Kind: checker.KindWaitUntil, Steps: []checker.Step{{Action: checker.ActionGet, Keys: []string{recoveryKey}}},
 	})
 	if len(g.consumerGroups) > 0 {
-		requests = append(requests, checker.Request{Kind: checker.KindFollowFeed, Timeout: finalAdminTimeout, Feed: &checker.FeedRequest{
-			Query: checker.Query{Prefix: g.prefix}, IsOrdered: g.consumerGroups[0].selection.IsOrdered, LastKey: recoveryKey,
-		}})
+		requests = append(requests, g.newRecoveryFeedRequest(finalAdminTimeout))
 	}
 	if g.tableRate > 0 && g.schemaChangeRate > 0 {
 		requests = append(requests, g.newTableRequest(checker.KindBuildIndex, checker.IndexOnlineGroup))
+	}
+	return requests
+}
+
+// newRecoveryFeedRequest returns a feed from the first commit to the one that RunRecovery makes.
+func (g *generator) newRecoveryFeedRequest(timeout time.Duration) checker.Request {
+	return checker.Request{Kind: checker.KindFollowFeed, Timeout: timeout, Feed: &checker.FeedRequest{
+		Query: checker.Query{Prefix: g.prefix}, IsOrdered: g.consumerGroups[0].selection.IsOrdered, LastKey: g.prefix + recoveryKeySuffix,
+	}}
+}
+
+// ListBacklogFeedRequests returns the feeds of RunRecovery with requiredTimeout for their whole backlog.
+// They need an instance with the default MinFeedBatchSize.
+func (d *Driver) ListBacklogFeedRequests() (requests []checker.Request) {
+	for _, g := range d.generators {
+		if len(g.consumerGroups) > 0 {
+			requests = append(requests, g.newRecoveryFeedRequest(requiredTimeout))
+		}
 	}
 	return requests
 }

@@ -111,10 +111,6 @@ const maxStrictPartitionCount = 64
 
 // isWideQuery reports whether the instance knows of more than maxStrictPartitionCount partitions under the prefix of query.
 func (e *execution) isWideQuery(query checker.Query) bool {
-	// IndexUnique has no table.WithPagination, and an online index gets it only at the end of its build.
-	if query.Index == checker.IndexUnique || query.Index.IsOnline() {
-		return true
-	}
 	keys := keyrange.ForPrefix(keyrange.UserNamespace + query.Prefix)
 	starts := engine.UnwrapHandle(e.db).GetResolver().Partitions.Directory.ListNextStarts(keys, false, maxStrictPartitionCount)
 	return len(starts) == maxStrictPartitionCount
