@@ -20,4 +20,10 @@ The first page of a listing does the same in an instance that declares the polic
 
 **Limit.** A feed reads the policies once a minute. A merge and the first pass of a new policy within that minute can still end it.
 
-**Tests.** `TestPassAfterMergeKeepsFeedOfUntrimmedKeys` and `TestPassAfterMergeKeepsPageCursorOfUntrimmedKeys`.
+**Second fix.** Only `DB.ListPage` did that at first. The page cursor of a table still ended.
+
+**Still open.** A listing knows only the policies that its instance declares. The cursor of any other instance, such as a `ledger` command, can end before `HistoryAge`.
+Reading the stored policies would take a GET for each first page, or a cache of them. Neither was built.
+
+**Tests.** `TestPassAfterMergeKeepsFeedOfUntrimmedKeys`, `TestPassAfterMergeKeepsPageCursorOfUntrimmedKeys` and `TestPassAfterMergeKeepsPageCursorOfIdleParent` pass.
+`TestPassAfterMergeKeepsPageCursorOfInstanceWithoutPolicy` is an expected failure.

@@ -19,7 +19,13 @@
 An independent test showed two more silent skips, which come from [omitting an expiry below a floor](bug-imported-expiry-disables-refusal.md), and have no test of their own. No fix was tried.
 In one, the tenant passed through a database that had been restored before it had the tenant. In the other, the destination had erased that stream, and the tenant arrived in two imports.
 
-## How it ended
+## What is fixed
 
-Fixed in version 0.5 by [the rule for positions](stream-positions.md). `TestMovedLogReportsRemovalsOnEveryRoute`, `TestMovedLogReportsExpiriesBeforePartialImport` and `TestUnfinishedImportSkipsNoExpiredEvent` pass.
+Version 0.5 fixes all but one route by [the rule for positions](stream-positions.md). `TestMovedLogReportsRemovalsOnEveryRoute`, `TestMovedLogReportsExpiriesBeforePartialImport` and `TestUnfinishedImportSkipsNoExpiredEvent` pass.
 The trim during an export has no test: the export then lacks a start, which refuses.
+
+## What is open
+
+Events 0 to 3 expire, an import returns event 0, and version 0.4 exports the tenant. That export has no expiry, so a consumer at event 0 skips events 1 to 3 in the destination, as it did in the source.
+The import could refuse every position from before it, but then all consumers of every tenant from version 0.4 would start again. That was not built.
+`TestExportWithoutExpiriesRefusesPositionsAfterReturnedEvent` is an expected failure for this position.

@@ -10,6 +10,7 @@ import (
 	"github.com/nuvola-fleet/ledger"
 	"github.com/nuvola-fleet/ledger/admin"
 	"github.com/nuvola-fleet/ledger/internal/lab/jobtest"
+	"github.com/nuvola-fleet/ledger/internal/lab/knownbug"
 	"github.com/nuvola-fleet/ledger/table"
 	"github.com/nuvola-fleet/ledger/tuple"
 )
@@ -119,6 +120,11 @@ func TestExportWithoutExpiriesRefusesPositionsAfterReturnedEvent(t *testing.T) {
 		d.expectReport(1, 2, 0)(d.importParent("acme", firstExport, table.ImportOptions{Overwrite: true}))
 		moved := importIntoNewDatabase(t, regexp.MustCompile(`.*"expired".*\n`).ReplaceAllString(d.exportParent("acme", table.ExportOptions{}), ""))
 		moved.requireRefusedPositions(all[1:], len(all))
+		if bug, err := knownbug.ExpectFailure(t, "tenant-move-hides-removal"), moved.listEventsAfter(all[0].Position); err == nil {
+			bug.Errorf("after the returned event: err=nil, expected ErrHistoryUnavailable")
+		} else {
+			d.requireError(err, ledger.ErrHistoryUnavailable)
+		}
 		moved.overwriteParent(completeExport).requireRefusedPositions(all, 0)
 	})
 }
