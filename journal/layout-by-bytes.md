@@ -17,6 +17,8 @@ A head refuses writes once they outpace [its flushes](partition-ceiling.md), nea
 - **Cost.** Each head of a plan pays for its bytes above a target of 1.2 MB/s, which is lower on a slow store. This term is a sum over heads, so it has a gain beside a head that every transaction writes.
 - **Candidates** also divide the sampled bytes evenly, and enclose the keys of the large transactions.
 - **Credit** is at most 2 s while large transactions dominate a head.
+- **Flush time.** A head that has no space for large requests is saturated, whatever its measured demand, and splits into about four pieces or more.
+- **The sample** has up to 1,024 transactions of 2 s instead of 256, if one of them is large.
 - **Intents.** A coarse head has four times the space for those of up to 128 KiB.
 
 ## Results
@@ -31,6 +33,19 @@ A head refuses writes once they outpace [its flushes](partition-ceiling.md), nea
 
 The first two rows had a `backlogCost` of 8. So did the first figure of the last two, with credit spent eight times as fast instead of its limit.
 
+The bulk writer's first results were partly luck. In later runs the head split late, and in one not at all.
+These runs include the owner's refusal of large writes for a full head:
+
+| Rule | Runs | Failed bulk transactions, of about 400 | Other orgs' p99, ms | Their baseline |
+| --- | --- | --- | --- | --- |
+| Demand in bytes | 3 | 34 to 179 | 237 to 370 | 138 to 189 |
+| With a credit of 1 s instead of 2 s | 3 | 234 to 301 | 226 to 282 | 130 to 137 |
+| A full head is saturated | 4 | 6 to 300 | 250 to 279 | 129 to 166 |
+| **And a longer sample, without the halved request capacities** | 4 | 0 | 191 to 219 | 135 to 175 |
+
+A head takes 1 MiB of large requests per two flushes, or about 1.2 MB/s, so its measured demand stayed near the threshold. And it takes them together
+after a flush. At the next decision they were 0.5 s old, and 256 transactions of the other orgs had displaced them from the sample.
+
 ## What failed
 
 | Option | Result |
@@ -44,4 +59,6 @@ The first two rows had a `backlogCost` of 8. So did the first figure of the last
 ## What remains
 
 - Neighbors with few requests stay in a bulk writer's first or last head, which then takes about the byte target.
+- The other orgs' p99 was 1.17 to 1.58 times their baseline. The seconds until the split, and the split itself, are most of that.
+- A writer just above what one head takes can be merged again for latency once its pieces are below the byte target, and then splits again. This was not measured.
 - A lone writer in store-only mode has no byte target. It splits for a flush backlog, as before.

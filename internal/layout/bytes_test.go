@@ -73,3 +73,40 @@ func TestBulkWriterSplitsSteadyHeadWithinSeconds(t *testing.T) {
 		}
 	}
 }
+
+// The flushes let only 117 KB/s through, which is below the byte target and the threshold.
+func TestHeadThatRefusesLargeWritesSplitsBelowTheThreshold(t *testing.T) {
+	for isFull, expected := range map[bool][2]int{false: {1, 1}, true: {3, 12}} {
+		d := newOwnedDatabase(t)
+		d.value = strings.Repeat("v", 3900)
+		d.Settings.SplitRequestCount, d.heads[0].Load.IsCoarse = 8, true
+		for count := 0; count < 8 && len(d.heads) == 1; count++ {
+			if d.advanceTime(time.Second); isFull {
+				d.Settings.MaxHeadSize = 1
+				d.RecordRevision(d.heads[0])
+				d.Settings.MaxHeadSize = 1 << 30
+			}
+			d.commitAtRate(1000, time.Millisecond, func() (keys []string) {
+				for range 30 {
+					keys = append(keys, "korg/1/"+d.drawID())
+				}
+				slices.Sort(keys)
+				return keys
+			})
+		}
+		d.requireHeadCount(expected[0], expected[1])
+	}
+}
+
+func TestSampleKeepsLargeTransactionBehindManySmallOnes(t *testing.T) {
+	for valueSize, expectedCount := range map[int]int{10: maxSampleCount, 100 << 10: 501} {
+		d := newOwnedDatabase(t)
+		d.value = strings.Repeat("v", valueSize)
+		d.commitAtRate(1000, time.Millisecond, d.drawKey)
+		d.value, d.Settings.TargetDemand = "", 10_000
+		d.commitAtRate(1000, 500*time.Millisecond, d.drawKey)
+		if count := len(sampleTransactions(d.heads[0])); count != expectedCount {
+			t.Errorf("valueSize=%d: count=%d, expected %d", valueSize, count, expectedCount)
+		}
+	}
+}

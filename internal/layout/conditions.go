@@ -79,7 +79,7 @@ func (c *Conditions) isSaturated(h *head.Head, rate float64) bool {
 	if max(len(h.Keys.Start), len(h.Keys.End)) == len(keyrange.UserNamespace) && (c.HasOwners || h.Load.ConflictScore > 0) {
 		mayCauseOverload = rate > min(onlyHeadRatio*c.Settings.TargetDemand, c.getCapacity(h).delayRate)
 	}
-	return c.hasFlushBacklog(h) && c.isFilling(h) && rate > c.Settings.SplitRate ||
+	return c.hasFlushBacklog(h) && c.isFilling(h) && rate > c.Settings.SplitRate || c.refusesLargeWrites(h) ||
 		c.IsOverloaded && mayCauseOverload || c.HasOwners && rate > saturationRatio*c.Settings.TargetDemand
 }
 

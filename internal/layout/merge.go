@@ -132,7 +132,7 @@ func sampleNeighbors(lower, upper *head.Head, rate float64) (operations []Operat
 	minTimestamp := uint64(0)
 	for _, h := range []*head.Head{lower, upper} {
 		sampled := sampleTransactions(h)
-		if minTimestamp = max(minTimestamp, h.LiveRoot.GetSummary().MaxTimestamp, h.HistoryRoot.GetSummary().MaxTimestamp); len(sampled) == maxSampleCount {
+		if minTimestamp = max(minTimestamp, h.LiveRoot.GetSummary().MaxTimestamp, h.HistoryRoot.GetSummary().MaxTimestamp); len(sampled) >= maxSampleCount {
 			minTimestamp = max(minTimestamp, sampled[len(sampled)-1].timestamp)
 		}
 		parts = append(parts, sampled...)

@@ -7,6 +7,7 @@ import (
 	"math"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
@@ -17,7 +18,11 @@ import (
 // retry, refusal or status lookup, and the head needs no copy of a key that an erasure would have to find.
 const (
 	maxSampleCount     = 256
+	maxLongSampleCount = 4 * maxSampleCount
+	maxLongSampleAge   = 2 * time.Second
 	maxSampledKeyCount = 8
+	// minLargeDemand is that of a request of 96 KiB.
+	minLargeDemand = 32
 )
 
 // transaction is the Operation of a committed transaction in one head.
@@ -68,13 +73,25 @@ func sampleTransactions(h *head.Head) []*transaction {
 	return transactions
 }
 
-// selectNewest returns up to maxSampleCount distinct transactions, newest first.
+// isLarge reports whether a coarse head gives the transaction only the space of a fine one.
+func (t *transaction) isLarge() bool { return t.getDemand() >= minLargeDemand }
+
+// selectNewest returns up to maxSampleCount distinct transactions, newest first. A full head takes its large
+// transactions together, once per flush, so a sample with any is longer, and covers several flushes.
 func selectNewest(transactions []*transaction) []*transaction {
 	slices.SortStableFunc(transactions, func(first, second *transaction) int {
 		return cmp.Or(cmp.Compare(second.timestamp, first.timestamp), bytes.Compare(first.id[:], second.id[:]))
 	})
 	transactions = slices.CompactFunc(transactions, func(first, second *transaction) bool { return first.id == second.id })
-	return transactions[:min(len(transactions), maxSampleCount)]
+	count := min(len(transactions), maxSampleCount)
+	longCount := count
+	for longCount < min(len(transactions), maxLongSampleCount) && transactions[0].timestamp-transactions[longCount].timestamp < uint64(maxLongSampleAge.Microseconds()) {
+		longCount++
+	}
+	if slices.ContainsFunc(transactions[:longCount], (*transaction).isLarge) {
+		count = longCount
+	}
+	return transactions[:count]
 }
 
 // sampleKeys sorts the keys, and keeps at most maxSampledKeyCount at even distances, with the first and the last.

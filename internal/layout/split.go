@@ -59,7 +59,7 @@ func (c *Conditions) AdvanceWindow(h *head.Head) (head.Window, uint64) {
 	credit := min(window.Credit, c.getMaxCredit(), time.Duration(min(h.Revision, math.MaxUint16))*c.SlowRoundTrip)
 	if len(window.Separators) > 0 {
 		credit = window.Credit
-	} else if maxCredit := settings.LayoutWindow / 4; credit > maxCredit && c.HasOwners && getMeanDemand(h, c.listTransactions(h)) > bulkDemand {
+	} else if maxCredit := settings.LayoutWindow / 4; credit > maxCredit && c.HasOwners && (c.refusesLargeWrites(h) || getMeanDemand(h, c.listTransactions(h)) > bulkDemand) {
 		credit = maxCredit
 	}
 	if next.Generation = window.Generation; credit-spent >= head.CreditUnit {
@@ -137,11 +137,23 @@ type splitter struct {
 	isSaturated         bool
 }
 
+// estimateCapacity is getCapacity with a lower byte target for a head that refuses large writes, whose demand is unknown.
+func (s splitter) estimateCapacity() capacity {
+	const minPieceCount = 4
+	current := s.getCapacity(s.head)
+	if s.refusesLargeWrites(s.head) {
+		current.byteTarget = min(current.byteTarget, getByteRate(s.listOperations(s.transactions))/minPieceCount)
+	}
+	return current
+}
+
 // listCapacities returns the capacities at which to look for a gain, in order. That of
 // a saturated head is unknown, but below its rate, so it is halved until a plan gains.
 func (s splitter) listCapacities() []capacity {
-	current := s.getCapacity(s.head)
+	current := s.estimateCapacity()
 	switch {
+	case s.refusesLargeWrites(s.head):
+		return []capacity{current} // Only its bytes are at their limit.
 	case s.isSaturated:
 	case s.hasSharedParticipant(s.head.Keys) && getByteRate(s.listOperations(s.transactions)) <= current.byteTarget:
 		return nil // The transactions would wait for that head as before, and its readers for more status objects.
@@ -161,7 +173,7 @@ func (s splitter) proposeSeparators() []string {
 	const spareRatio = 3
 	operations := s.listOperations(s.transactions)
 	maxCount := min(MaxPieceCount, 2+maxInheritedResultCount/(len(s.head.Results)+1))
-	byteCandidates := findByteCandidates(s.head, operations, s.getCapacity(s.head), maxCount/2)
+	byteCandidates := findByteCandidates(s.head, operations, s.estimateCapacity(), maxCount/2)
 	maxCount = min(maxCount-len(byteCandidates), len(operations))
 	for _, assumed := range s.listCapacities() {
 		candidates := findCandidates(operations, assumed, int(min(spareRatio*s.rate/assumed.target/pieceRatio, float64(maxCount))))

@@ -80,7 +80,7 @@ func (l *Layout) UpdateRevision(next *head.Head) {
 		next.Revision = max(next.Revision, pause.minRevision)
 		next.PostponeMaintenance(conditions.WallTime)
 	}
-	if !next.CanChangeMaintenance(conditions.WallTime) {
+	if conditions.RecordRevision(next); !next.CanChangeMaintenance(conditions.WallTime) {
 		return
 	}
 	requestCount := next.Load.RequestCount
