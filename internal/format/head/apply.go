@@ -16,6 +16,9 @@ type Environment struct {
 	Settings *config.Config
 	// WallTime goes into hints only.
 	WallTime uint64
+
+	// buffers saves work if the requests of one revision share their Environment.
+	buffers bufferSizeBound
 }
 
 // FindOutcome returns what h says about r without applying it. It returns
@@ -94,6 +97,7 @@ func (h *Head) ApplyRequest(ctx context.Context, r *Request, environment *Enviro
 		return outcome, false
 	}
 	outcome.Code, h.MaxWallTime = CodeDone, max(h.MaxWallTime, r.Timestamp)
+	intentGrowth := h.getIntentGrowth(r)
 	if r.IsFromOwner {
 		h.Load.returnToOwner()
 	}
@@ -143,6 +147,7 @@ func (h *Head) ApplyRequest(ctx context.Context, r *Request, environment *Enviro
 	}
 	if outcome.Code == CodeDone {
 		h.updateBarriers(r, environment.WallTime)
+		environment.buffers.addRequest(r, intentGrowth)
 	}
 	return outcome, outcome.Code == CodeDone
 }
@@ -211,7 +216,7 @@ func (h *Head) evaluateRequest(ctx context.Context, r *Request, environment *Env
 	}) {
 		return nil, Outcome{Code: CodeUnsupported}
 	}
-	if h.IsOverloaded(r, environment.Settings) {
+	if h.isOverloaded(r, environment) {
 		return nil, Outcome{Code: CodeOverloaded}
 	}
 	if len(r.Writes) > 0 && h.IsReadOnly() {

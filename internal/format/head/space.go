@@ -10,18 +10,31 @@ const maxIntentSize, maxSmallRequestSize = 1 << 20, 16 << 10
 // about five round trips, so the space bounds the bytes per second of the transactions that span several heads.
 const coarseIntentRatio, maxMediumRequestSize = 4, 128 << 10
 
+// smallRequestSpaceRatio multiplies the size limit of a coarse head for small requests, so that it refuses the largest first.
+// A head holds the writes of two flushes, so this sets its ceiling. See journal/partition-ceiling.md.
+const smallRequestSpaceRatio = 2
+
 // IsOverloaded reports whether h must be flushed before it takes the writes of r. The
 // additional space of a coarse head is only for requests that are smaller than a flush.
 // An attempt that has locks in h gets more space still, because their queue would wait for the flush too.
 func (h *Head) IsOverloaded(r *Request, settings *config.Config) bool {
+	return h.isOverloaded(r, &Environment{Settings: settings})
+}
+
+func (h *Head) isOverloaded(r *Request, environment *Environment) bool {
+	settings := environment.Settings
 	shape := h.GetShape(settings)
-	if h.Load.IsCoarse && r.GetSize() >= shape.FlushSize {
+	switch size := r.GetSize(); {
+	case !h.Load.IsCoarse:
+	case size >= shape.FlushSize:
 		shape.MaxHeadSize = max(settings.MaxHeadSize, 3*shape.FlushSize) // PlanFlush leaves less.
+	case size <= maxSmallRequestSize:
+		shape.MaxHeadSize *= smallRequestSpaceRatio
 	}
 	if len(r.Writes) > 0 && h.FindIntent(r.Owner.ID) != nil {
 		shape.MaxHeadSize += settings.MaxHeadSize
 	}
-	return (len(r.Writes) > 0 || r.Kind == KindCopy) && GetEntriesSize(h.Live)+GetEntriesSize(h.History) > shape.MaxHeadSize || h.hasTooManyDeletions(r)
+	return (len(r.Writes) > 0 || r.Kind == KindCopy) && environment.buffers.exceedsSize(h, shape.MaxHeadSize) || h.hasTooManyDeletions(r)
 }
 
 // findSpaceBlockers returns the owner of the largest intent if r would exceed maxIntentSize. Large transactions

@@ -85,12 +85,14 @@ func (b *Batch) BuildRevision(now time.Time) {
 func (b *Batch) applyRequests(now time.Time, wallTime uint64) (next *head.Head, applied []*delivery.Pending, isOverloaded bool) {
 	view, isTurnDelayed := b.Base, false
 	next = view.Head.MakeNextRevision()
+	environment := &head.Environment{Settings: b.env.Settings, WallTime: wallTime}
 	for _, p := range b.entries {
 		if p.nodes == nil || p.HasTurn && isTurnDelayed {
 			isTurnDelayed = isTurnDelayed || p.HasTurn
 			continue
 		}
-		outcome, changed := next.ApplyRequest(context.Background(), p.Request, &head.Environment{Nodes: p.nodes, Settings: b.env.Settings, WallTime: wallTime})
+		environment.Nodes = p.nodes
+		outcome, changed := next.ApplyRequest(context.Background(), p.Request, environment)
 		switch {
 		case changed && len(applied) == 0 && outcome.Rejection.Reason != head.ReasonNone && !p.MayApply() &&
 			(!outcome.Rejection.IsTransient() || p.Freshness.AcceptsRequestAt(now, view.Sequence, view.RequestedAt)):
