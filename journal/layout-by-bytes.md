@@ -31,7 +31,8 @@ A head refuses writes once they outpace [its flushes](partition-ceiling.md), nea
 | 600 publishes/s of other orgs beside 4.7 MB/s of one org: p99 over 20 s, from a baseline of 195 ms | 3,085 ms, and 26 failed | 227 ms, and none failed |
 | Failed transactions of that org, of about 400 | 284 | 133, and 38 with the space for intents |
 
-The first two rows had a `backlogCost` of 8. So did the first figure of the last two, with credit spent eight times as fast instead of its limit.
+The first two rows had a `backlogCost` of 8. So did the first figure of the last two, with credit spent eight times as fast instead of its limit. The 38 had the quadratic cost below.
+The final rule gave a p99 of 226 and 348 ms in the first two rows. `fleet` at a tenth of the load, with 2% of the reads, had a `publish` p50 / p99 of 117 / 192 ms before and 115 / 181 after, at a 4% lower bill.
 
 The bulk writer's first results were partly luck. In later runs the head split late, and in one not at all.
 These runs include the owner's refusal of large writes for a full head:
@@ -41,7 +42,7 @@ These runs include the owner's refusal of large writes for a full head:
 | Demand in bytes | 3 | 34 to 179 | 237 to 370 | 138 to 189 |
 | With a credit of 1 s instead of 2 s | 3 | 234 to 301 | 226 to 282 | 130 to 137 |
 | A full head is saturated | 4 | 6 to 300 | 250 to 279 | 129 to 166 |
-| **And a longer sample, without the halved request capacities** | 4 | 0 | 191 to 219 | 135 to 175 |
+| **And a longer sample, without the halved request capacities** | 7 | 0 or 1 | 191 to 249, in the five that recorded it | 134 to 175 |
 
 A head takes 1 MiB of large requests per two flushes, or about 1.2 MB/s, so its measured demand stayed near the threshold. And it takes them together
 after a flush. At the next decision they were 0.5 s old, and 256 transactions of the other orgs had displaced them from the sample.
@@ -59,6 +60,6 @@ after a flush. At the next decision they were 0.5 s old, and 256 transactions of
 ## What remains
 
 - Neighbors with few requests stay in a bulk writer's first or last head, which then takes about the byte target.
-- The other orgs' p99 was 1.17 to 1.58 times their baseline. The seconds until the split, and the split itself, are most of that.
+- The other orgs' p99 exceeded 1.5 times their baseline in two of seven runs, at 1.58 and 1.86. The seconds until the split, and the split itself, are most of that.
 - A writer just above what one head takes can be merged again for latency once its pieces are below the byte target, and then splits again. This was not measured.
 - A lone writer in store-only mode has no byte target. It splits for a flush backlog, as before.
