@@ -55,6 +55,14 @@ So the budget buys ten polls before a third copy. **No row reaches the goal of 1
 | 2 | 165 / 264, 54,700, 189 | 125 / 204, 57,500, 200 |
 | 3, in which the host withheld a quarter and over 40% of the CPU time | The slowest percent took over 5 s | 136 / 274, 51,200, 211 |
 
+At `135f26b9`, with a window of 15 s:
+
+| Mode and profile | Version 0.4: `publish` p50 / p99 | Version 0.5 | Its bill |
+| --- | --- | --- | --- |
+| Peers, standard | | 113 / 209 | $53,900 per month |
+| Peers, `realistic,late-puts` | | 128 / 212, 128 / 211 | $58,400, $57,600 |
+| Store-only, alternating, warm-up of 12 s | 184 / 347, 181 / 342, 181 / 340 | 181 / 342, 181 / 335, 181 / 340 | $15.37 to $15.39 per million commits, against $15.41 to $15.47 |
+
 ## What it costs
 
 | Cost | Measured |

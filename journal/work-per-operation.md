@@ -14,6 +14,11 @@ Files are the library's files with a statement that ran in the window.
 | 94799d98, another run | Publish | | About 4.2 | 13.5 | 675 | |
 | 82b67f4c | Publish | 368 | 4.44 | 14.9 | 736 | 1,123 (322 KB) |
 | 304fecaf, the next commit | Publish | 364 | 4.02 | 13.4 | 606 | 1,038 (307 KB) |
+| 8dce9f78, with [one writer per head](head-writer.md) | Publish | 389 | 4.13 | 12.7 | 556 | 1,029 (317 KB) |
+| c8ad8e15: a plan from recent replies, clocks and directory without locks, one context per served call | Publish | | 4.34 | 7.8 | 421 | 1,004 |
+| The same | Poll | | 1.08 | 1.1 | 119 | 176 (21 KB) |
+| f9e5f2f1: requests and tasks reuse goroutines | Publish | 395 | 4.41 | 2.4 | 429 | 1,014 (322 KB) |
+| **135f26b9, with [copies on fewer heads](put-copies.md) and the faster reads** | Publish | 427 | 3.57 | **5.0** | **336** | 839 (365 KB) |
 
 Each row is one run. Runs differ by 10% in their peer calls, probably with the count of heads that have replicas, and the other counts follow those.
 304fecaf therefore gains about 60 to 70 locks, not 130. It removes locks that guarded no change: in sockets that TLS serializes, the worker pool,
@@ -33,4 +38,4 @@ the throttle, the step log and the cache of replies.
 | A head's queue, and its calls to the owner | | 3.9 |
 | Parallel reads of cached fragments | | 2.0 |
 
-**Not done.** A served call still has two contexts with deadlines, the transport's and the mesh's. One would save about four locks per call, but changes `transport.Server`.
+Reusing a goroutine saves its start and the growth of its stack, but not its wake-up. A read buffer of 1 KiB per TLS connection saved 8 locks, and was dropped: it reads past the header of an oversized message.
