@@ -40,7 +40,17 @@ Members on one machine share a clock, so for a call between them the check prove
 
 ## Measurements
 
-No run had a violation: 1,830 seeds of the simulation, `ledger chaos --fleet mixed` for 60 s, and `ledger audit --peers --hot` for 90 s.
+`ledger bench fleet --peers --api table --scale 0.05 --warm-up 18s --duration 12s`, in two alternating pairs of runs, on 32 cores with a load average of 14 to 20. Times are p50 / p99 in ms.
+
+| Leases | `poll` | `lookup` | `list` | `history` | CPU µs per operation |
+| --- | --- | --- | --- | --- | --- |
+| None | 65 / 111; 65 / 113 | 65 / 106; 66 / 104 | 65 / 104; 65 / 101 | 68 / 105; 67 / 126 | 866; 998 |
+| 250 ms | 0.8 / 39; 0.8 / 40 | 1.4 / 70; 1.4 / 73 | 1.3 / 74; 1.3 / 74 | 58 / 92; 59 / 89 | 855; 815 |
+
+No measured read missed its lease, and 0.8% waited for a PUT of their keys. The rest of the tail was not examined. `publish` and the bill are not comparable, because only the runs without leases merged
+two heads during the measurement. At `--scale 0.02` and a load average of 100, the `poll` p50 / p99 with leases was 18 / 531 ms.
+
+No run had a violation, and neither had these: 1,830 seeds of the simulation, `ledger chaos --fleet mixed` for 60 s, and `ledger audit --peers --hot` for 90 s.
 
 ## Wrong guesses
 
