@@ -13,7 +13,6 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/base/transport"
 	"github.com/nuvola-fleet/ledger/internal/delivery/mailbox"
 	"github.com/nuvola-fleet/ledger/internal/delivery/peer/mesh"
-	"github.com/nuvola-fleet/ledger/internal/delivery/peer/readlease"
 	"github.com/nuvola-fleet/ledger/internal/delivery/turn"
 	"github.com/nuvola-fleet/ledger/internal/format/codec"
 	"github.com/nuvola-fleet/ledger/internal/overload"
@@ -34,8 +33,7 @@ const relayedMethodFlag mesh.Method = 128
 // Endpoint sends and receives the calls of one instance. All parts of a Service share it.
 type Endpoint struct {
 	instance.Services
-	Mesh   *mesh.Mesh
-	Leases *readlease.Service
+	Mesh *mesh.Mesh
 
 	store     *storeio.Client
 	host      Host

@@ -6,8 +6,6 @@ import (
 
 	"github.com/nuvola-fleet/ledger/internal/base/failure"
 	"github.com/nuvola-fleet/ledger/internal/base/telemetry"
-	"github.com/nuvola-fleet/ledger/internal/delivery"
-	"github.com/nuvola-fleet/ledger/internal/delivery/peer/readlease"
 	"github.com/nuvola-fleet/ledger/internal/delivery/peer/slicing"
 	"github.com/nuvola-fleet/ledger/internal/format/codec"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
@@ -38,8 +36,6 @@ type sliceQuery struct {
 	// knownMap is the follower's. Without hasSlices, it has only its version.
 	knownMap  slicing.Map
 	hasSlices bool
-	// subLease may be nil.
-	subLease *subLeaseQuery
 }
 
 func encodeSliceQuery(q *sliceQuery) []byte {
@@ -53,21 +49,15 @@ func encodeSliceQuery(q *sliceQuery) []byte {
 	e.PutUint(q.baseRevision)
 	slicing.PutLoad(e, q.load)
 	slicing.PutMap(e, q.knownMap)
-	if e.PutBool(q.hasSlices); q.subLease != nil {
-		putSubLeaseQuery(e, q.subLease)
-	}
+	e.PutBool(q.hasSlices)
 	return e.Bytes
 }
 
 func getSliceQuery(d *codec.Decoder) sliceQuery {
-	query := sliceQuery{
+	return sliceQuery{
 		sliceID: sliceID{d.GetString(), getKeys(d)}, unit: d.GetUint(), revision: d.GetUint(), isStrong: d.GetBool(), maxAge: time.Duration(d.GetInt()),
 		baseRevision: d.GetUint(), load: slicing.GetLoad(d), knownMap: slicing.GetMap(d), hasSlices: d.GetBool(),
 	}
-	if d.GetRemainingSize() > 0 {
-		query.subLease = getSubLeaseQuery(d)
-	}
-	return query
 }
 
 // serveSlice sends a follower the changes of its slice.
@@ -102,19 +92,11 @@ func (p *Publisher) serveSlice(ctx context.Context, d *codec.Decoder, e *codec.E
 	e.PutBool(base != nil)
 	intents := head.PutSlice(e, &view.Slice, base, query.bounds)
 	codec.PutList(e, p.encoder.listFinalStatuses(view, intents), head.PutStatus)
-	if putReplacedNodes(e, &view.Slice, base); query.subLease != nil {
-		readlease.PutGrant(e, query.subLease.grant)
-	}
+	putReplacedNodes(e, &view.Slice, base)
 	return nil
 }
 
 func (p *Publisher) loadFollowedView(ctx context.Context, query *sliceQuery) (*servedView, error) {
-	if q := query.subLease; q != nil {
-		var leased *delivery.View
-		if leased, q.grant = p.Leases.GrantSubLease(ctx, query.start, query.bounds, q.member, q.minRevision, q.clockCheck); leased != nil {
-			return p.revisions.retainStoredView(leased), nil
-		}
-	}
 	if query.revision != 0 {
 		served := p.revisions.findRevision(revisionKey{sliceID{start: query.start}, query.revision})
 		if served == nil {

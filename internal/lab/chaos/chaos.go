@@ -58,8 +58,6 @@ type Options struct {
 	Duration time.Duration
 	Seed     uint64
 	Fleet    workload.Fleet
-	// UsesReadLeases gives the peers ledger.WithReadLeases.
-	UsesReadLeases bool
 	// Progress receives a line every few seconds.
 	Progress io.Writer
 }
@@ -246,7 +244,7 @@ func (r *run) restartInstance(instanceIndex int, seed uint64, boundaries []strin
 	settings := instanceSettings{
 		StoreURL: target.proxy.storeURL, Seed: seed, InstanceIndex: instanceIndex,
 		IsFinalReader: instanceIndex == instanceCount, Boundaries: boundaries,
-		IsPeer: instanceIndex < instanceCount && r.options.Fleet.IsPeer(instanceIndex), UsesReadLeases: r.options.UsesReadLeases,
+		IsPeer: instanceIndex < instanceCount && r.options.Fleet.IsPeer(instanceIndex),
 	}
 	commandLine := append([]string{r.options.BinaryPath}, r.options.InstanceArguments...)
 	process, err := startInstanceProcess(commandLine, r.environment, settings, &r.forwardedCount, func(message string) {
