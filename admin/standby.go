@@ -124,19 +124,27 @@ func PromoteStandby(ctx context.Context, db *ledger.DB, options PromoteOptions) 
 		return status, err
 	}
 	err = runOnReplica(ctx, db, "promote", func(ctx context.Context, replica *standby.Replica) error {
-		if isSealed, err := replica.IsSealed(ctx); err != nil {
-			return err
-		} else if isSealed || options.Force {
+		if options.Force {
 			return replica.Promote(ctx, nil)
 		}
 		primary := engine.UnwrapHandle(options.Primary)
 		if err := replica.CheckPrimary(ctx, primary); err != nil {
 			return err
 		}
-		if err := SetReadOnly(ctx, options.Primary, true); err != nil {
-			return fmt.Errorf("stop the writes of the primary: %w", err)
+		if isSealed, err := replica.IsSealed(ctx); err != nil {
+			return err
+		} else if !isSealed {
+			if err := SetReadOnly(ctx, options.Primary, true); err != nil {
+				return fmt.Errorf("stop the writes of the primary: %w", err)
+			}
 		}
-		return replica.Promote(ctx, primary)
+		return replica.Promote(ctx, &standby.Primary{Engine: primary, LoadFence: func(ctx context.Context) (uint64, error) {
+			state, err := GetReadOnlyState(ctx, options.Primary)
+			if state.WritablePartitionCount > 0 {
+				return 0, err
+			}
+			return state.maxVersion, err
+		}})
 	})
 	if err != nil {
 		return status, err

@@ -23,8 +23,10 @@ type stagedPass struct {
 	BlockPrefix                        string
 	BlockCount                         uint64
 	LastBlock                          block
-	// IsSealed means that no pass follows. IsLossless becomes Checkpoint.IsLossless.
-	IsSealed, IsLossless bool
+	// IsSealed means that no pass follows.
+	IsSealed bool
+	// PrimaryFence is the result of Primary.LoadFence before the sealed pass, or 0 for a forced promotion.
+	PrimaryFence uint64
 
 	eTag objectstore.ETag
 }
@@ -62,7 +64,7 @@ func (p stagedPass) encodePass() []byte {
 		e.PutString(p.BlockPrefix)
 		p.LastBlock.putBlock(e)
 		e.PutBool(p.IsSealed)
-		e.PutBool(p.IsLossless)
+		e.PutUint(p.PrimaryFence)
 	})
 }
 
@@ -72,7 +74,7 @@ func (r *Replica) decodePass(object objectstore.Object) error {
 	p := stagedPass{eTag: object.ETag}
 	err := openPayload(getPassName(r.getNames()), object.Body, func(d *codec.Decoder) {
 		p.Timestamp, p.CurrentAt, p.NextSequence, p.BlockCount = d.GetUint(), d.GetUint(), d.GetUint(), d.GetUint()
-		p.BlockPrefix, p.LastBlock, p.IsSealed, p.IsLossless = d.GetString(), getBlock(d), d.GetBool(), d.GetBool()
+		p.BlockPrefix, p.LastBlock, p.IsSealed, p.PrimaryFence = d.GetString(), getBlock(d), d.GetBool(), d.GetUint()
 	})
 	if err == nil {
 		r.pass = p

@@ -254,9 +254,18 @@ func (r *Replica) finishStagedPass(ctx context.Context) error {
 	return r.applyPass(ctx)
 }
 
+// Primary is a primary that a promotion has made read-only.
+type Primary struct {
+	Engine *engine.Engine
+	// LoadFence returns the version of the read-only fence, which changes with each change of the mode, or 0 if a partition is writable.
+	LoadFence func(context.Context) (uint64, error)
+}
+
+var errPrimaryChanged = fmt.Errorf("%w: the primary's read-only mode has been set again or turned off since the promotion began, so the standby may lack commits; replicate to a new standby, or force the promotion", failure.ErrInvalidArgument)
+
 // Promote makes the standby an ordinary database. primary must refuse all writes, and loses no commit then.
 // If it is nil, the database keeps the last staged pass. A repetition finishes an interrupted call.
-func (r *Replica) Promote(ctx context.Context, primary *engine.Engine) error {
+func (r *Replica) Promote(ctx context.Context, primary *Primary) error {
 	err := errPassLost
 	for errors.Is(err, errPassLost) {
 		if err = r.sealPass(ctx, primary); err == nil {
@@ -288,32 +297,51 @@ func (r *Replica) Promote(ctx context.Context, primary *engine.Engine) error {
 	if err := background.RunParallel(ctx, len(steps), func(ctx context.Context, index int) error { return steps[index](ctx) }); err != nil {
 		return err
 	}
-	if err := r.updateCheckpoint(ctx, func(c *directory.Checkpoint) { c.IsPromoted, c.IsLossless = true, r.pass.IsLossless }); err != nil {
+	// An operator can return to the primary while this call is paused, or before its repetition.
+	isLossless := primary != nil && r.pass.PrimaryFence != 0
+	if isLossless && !checkpoint.IsPromoted {
+		if fence, err := primary.LoadFence(ctx); err != nil {
+			return err
+		} else if fence != r.pass.PrimaryFence {
+			return errPrimaryChanged
+		}
+	}
+	if err := r.updateCheckpoint(ctx, func(c *directory.Checkpoint) {
+		if !c.IsPromoted {
+			c.IsPromoted, c.IsLossless = true, isLossless
+		}
+	}); err != nil {
 		return err
 	}
 	return r.partitions.Directory.Standby.RecordPromotion(ctx)
 }
 
 // sealPass first catches up with primary, unless that is nil.
-func (r *Replica) sealPass(ctx context.Context, primary *engine.Engine) error {
+func (r *Replica) sealPass(ctx context.Context, primary *Primary) error {
 	if err := r.loadPass(ctx); err != nil || r.pass.IsSealed {
 		return err
 	}
+	var fence uint64
 	if primary != nil {
-		err := r.applyPass(ctx)
-		if err == nil {
-			_, err = r.runPass(ctx, primary)
+		var err error
+		if fence, err = primary.LoadFence(ctx); err != nil {
+			return err
+		} else if fence == 0 {
+			return errPrimaryChanged
+		}
+		if err = r.applyPass(ctx); err == nil {
+			_, err = r.runPass(ctx, primary.Engine)
 		}
 		if err != nil {
 			return err
 		}
 	}
 	sealed := r.pass
-	sealed.IsSealed, sealed.IsLossless = true, primary != nil
+	sealed.IsSealed, sealed.PrimaryFence = true, fence
 	return r.storePass(ctx, sealed)
 }
 
-// IsSealed reports whether a promotion has begun, so that it no longer needs the primary.
+// IsSealed reports whether a promotion has fixed the last pass.
 func (r *Replica) IsSealed(ctx context.Context) (bool, error) {
 	err := r.loadPass(ctx)
 	return r.pass.IsSealed, err
