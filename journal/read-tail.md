@@ -25,6 +25,21 @@ A strong read costs one store request, and a read with `WithMaxStaleness` should
 
 The wait gains nothing that these runs can resolve, and delays flushes.
 
+These runs had a defect: with a maximum age of 1 s, a replica's revision expired before its reload began.
+
+## Real processes
+
+`--peers --api table --scale 0.1`, both workloads side by side on 32 cores, in three alternating runs. The final reports were not kept. Each figure is
+the median and the range of the p99 in ms of twelve windows of 5 s, at full load **during the warm-up**.
+
+| Operation | 09aa3ce4 | With this change |
+| --- | --- | --- |
+| `fleet`, strong poll | 133 (105-166) | 113 (104-127) |
+| `publish-checked --max-staleness 1s`, poll | 79 (70-92) | 73 (68-92) |
+| The same, publish | 236 (209-298) | 230 (209-515) |
+
+The ranges overlap. Two windows of the publish, at 343 and 515 ms, are unexplained. The CPU time is unchanged.
+
 ## What remains
 
 The target of 20 ms for the p99 of those polls is **missed**. One poll in ten also reads a config, and more than 1% of all polls then fetch a leaf.
