@@ -115,6 +115,23 @@ func TestExportBesideErasureRestoresLaterState(t *testing.T) {
 			})
 		}
 	}
+	// No history floor overlaps Prefix, so only the stub of the erased value can cause the second pass.
+	t.Run("key_without_floor", func(t *testing.T) {
+		runWithAndWithoutHistory(t, func(t *testing.T, chain *exportChain) {
+			ctx, db := t.Context(), openDatabase(t, memstore.NewStore())
+			mustPutValue(t, db, "password", []byte("leaked"))
+			output := &interruptedOutput{trigger: "ledger_export", interrupt: func() {
+				mustPutValue(t, db, "password", []byte("rotated"))
+				mustSucceed(t, db.EraseHistory(ctx, "password", jobtest.WithNewID()))
+			}}
+			chain.options.Prefix = "password"
+			mustSucceed(t, getError(admin.ExportRecords(ctx, db, output, chain.options)))
+			history := readHistory(t, restoreDatabase(t, output.content.String()), "password")
+			if len(history) == 0 || string(history[len(history)-1].Value) != "rotated" {
+				t.Errorf("history=%v, expected the last value %q", history, "rotated")
+			}
+		})
+	})
 }
 
 func TestExportWithoutItsContinuationIsRefused(t *testing.T) {
