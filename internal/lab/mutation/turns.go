@@ -45,7 +45,7 @@ var turnMutations = []Mutation{
 	{"subscription-ignores-split", scenarios, "TestSubscribedWaitEndsAfterBoundedDelay", []Edit{
 		{peerPackage + "/watch_slice.go", ` || !view.Keys.ContainsRange(w.read.Keys)`, ``},
 	}},
-	{"retry-reads-superseded-revision", scenarios, "TestRetryIgnoresCachedRevisionThatOwnerHasReplaced", []Edit{
+	{"retry-reads-superseded-revision", scenarios, "TestOwnerReplyEvictsSupersededRevision", []Edit{
 		{"internal/partition/partial_views.go", `h.heads.EvictEarlierView(view)`, ``},
 	}},
 	{"slot-copy-is-forgotten", scenarios, "TestSenderRecordsRejectionOfRequestInSlot", []Edit{

@@ -12,6 +12,7 @@ import (
 
 	"github.com/nuvola-fleet/ledger"
 	"github.com/nuvola-fleet/ledger/internal/overload"
+	"github.com/nuvola-fleet/ledger/internal/partition"
 )
 
 // rewriteCounters reads and increments each key.
@@ -179,6 +180,23 @@ func TestRetryIgnoresCachedRevisionThatOwnerHasReplaced(t *testing.T) {
 		rewrite.requireCommit()
 		requireEqual(c.t, "runCount", rewrite.runCount, 1)
 		c.requireValues("a=11")
+	})
+}
+
+// A load with the zero Freshness accepts any cached revision, so the owner's reply must evict the superseded one.
+func TestOwnerReplyEvictsSupersededRevision(t *testing.T) {
+	runScenario(t, threePartitions, func(c *cluster) {
+		owner, caller := c.openFleet(3).selectRoles("a")
+		key, partitions := makeInternalKey("a"), caller.getResolver().Partitions
+		supersededRevision := caller.loadView(key).Revision
+		owner.commitValues("a=10")
+		ownerView, err := partitions.LoadAllIntents(c.t.Context(), key, partitions.RequireFresh())
+		requireNoError(c.t, err)
+		requireEqual(c.t, "ownerView.IsPartial()", ownerView.IsPartial(), true)
+		requireEqual(c.t, "ownerView.Revision > supersededRevision", ownerView.Revision > supersededRevision, true)
+		view, err := partitions.LoadHead(c.t.Context(), key, partition.Freshness{})
+		requireNoError(c.t, err)
+		requireEqual(c.t, "view.Revision >= ownerView.Revision", view.Revision >= ownerView.Revision, true)
 	})
 }
 
