@@ -148,6 +148,18 @@ func TestErasureFindsObjectsOfFormerOwners(t *testing.T) {
 		c.operator = c.openInstance()
 		c.requireErasure(func() error { return c.operator.EraseKey(c.t.Context(), "c", jobtest.WithNewID()) })
 	})
+	// Without a merge, the erasure lists no heads, so only Parent leads from the head of c to the head of b.
+	runScenario(t, []string{"b"}, func(c *cluster) {
+		writer := c.openInstance()
+		rule := writer.SuspendRequests(c.matchHead(scenario.MethodPut, "c"))
+		writer.startTransaction(putValues("c=" + largeSecret))
+		c.waitForMatch(rule)
+		writer.killProcess()
+		c.splitAt("c")
+		c.operator.killProcess()
+		c.operator = c.openInstance()
+		c.requireErasure(func() error { return c.operator.EraseKey(c.t.Context(), "c", jobtest.WithNewID()) })
+	})
 }
 
 // The head of b writes the nodes, and is merged before it ever owns c.
