@@ -65,7 +65,7 @@ var removalMutations = []Mutation{
 	{"erasure-floor-accepts-absent-key", removalTests, "TestErasureKeepsEarlierStatesOfOtherIndexValues", []Edit{
 		{"internal/read/floor.go", `entry.Timestamp != 0`, `true`},
 	}},
-	{"erasure-ignores-trimmed-versions", removalTests, "TestIncrementCarriesErasureOfTrimmedVersions", []Edit{
+	{"erasure-ignores-trimmed-versions", "internal/format/head", "TestErasureRaisesFloorForPreviouslyTrimmedVersions", []Edit{
 		{"internal/format/head/purge.go", `h.HistoryFloors = h.HistoryFloors.markTrimmedAsErased(r.Edit.Purge)`, ``},
 	}},
 	{"feed-delivers-erased-value", removalTests, "TestFeedDropsBufferedChangesThatWereErased", []Edit{
