@@ -47,24 +47,33 @@ func TestErasureLeavesNoEntryInCursorOfOtherCompaction(t *testing.T) {
 	deleteOtherParent := func(ctx context.Context, db *ledger.DB) error {
 		return orgs.DeleteParent(ctx, db, "initech", jobtest.WithNewID())
 	}
+	// DeleteParent adds no range deletion to the head of this index.
+	deleteIndexRange := func(ctx context.Context, db *ledger.DB) error {
+		return removal.NewRemover(engine.UnwrapHandle(db)).DeleteRange(ctx, entries, nil)
+	}
 	for _, test := range []struct {
 		name         string
 		compactIndex removalCall
 		// The erased tenant has most IDs in [startID, endID).
 		startID, endID int
+		// trailingIDCount is the number of IDs at or above endID.
+		trailingIDCount int
 	}{
-		{"trim", trimIndex, 0, 40},
-		{"trim", trimIndex, 0, 60},
-		{"trim", trimIndex, 0, 80},
-		{"deletion", deleteOtherParent, 101, 230},
-		{"deletion", deleteOtherParent, 102, 230},
-		{"deletion", deleteOtherParent, 103, 230},
+		{"trim", trimIndex, 0, 40, 60},
+		{"trim", trimIndex, 0, 60, 60},
+		{"trim", trimIndex, 0, 80, 60},
+		{"deletion", deleteOtherParent, 101, 230, 60},
+		{"deletion", deleteOtherParent, 102, 230, 60},
+		{"deletion", deleteOtherParent, 103, 230, 60},
+		{"range_deletion", deleteIndexRange, 118, 158, 400},
+		{"range_deletion", deleteIndexRange, 120, 165, 400},
+		{"range_deletion", deleteIndexRange, 122, 162, 400},
 	} {
 		t.Run(fmt.Sprintf("%s/%d-%d", test.name, test.startID, test.endID), func(t *testing.T) {
 			runInDatabase(t, func(t *testing.T, d *database) {
 				for _, domain := range []string{"h", "i"} { // The entries of both tenants are in the history tree.
 					d.commitWrites(func(tx *ledger.Tx) {
-						for id := range test.endID + 60 {
+						for id := range test.endID + test.trailingIDCount {
 							if id >= test.startID && id < test.endID && id%5 != 0 {
 								accounts.PutRecord(tx, memberKey{"acme", id}, fmt.Sprintf("%03d@a", id))
 							} else {
