@@ -104,7 +104,14 @@ func TestWaitForChangeSeesFlushedDeletion(t *testing.T) {
 
 // The waiter meets the new fence and the change in one read.
 func TestIndexWaitSeesChangeBesideNewCatalog(t *testing.T) {
-	s, key := newSchema("name"), agentKey{"acme", 1}
+	// Only the wait on an index with WithPagination continues its read.Wait after ErrFenced.
+	for _, indexName := range []string{"name", "paginated name"} {
+		t.Run(indexName, func(t *testing.T) { checkIndexWaitAfterCatalogChange(t, newSchema(indexName)) })
+	}
+}
+
+func checkIndexWaitAfterCatalogChange(t *testing.T, s schema) {
+	key := agentKey{"acme", 1}
 	for name, change := range map[string]func(*testing.T, *ledger.DB){
 		"table dropped": func(t *testing.T, db *ledger.DB) {
 			requireSuccess(t, s.agents.DropTable(t.Context(), db, jobtest.WithNewID()))
