@@ -21,11 +21,16 @@ In one, the tenant passed through a database that had been restored before it ha
 
 ## What is fixed
 
-Version 0.5 fixes all but one route by [the rule for positions](stream-positions.md). `TestMovedLogReportsRemovalsOnEveryRoute`, `TestMovedLogReportsExpiriesBeforePartialImport` and `TestUnfinishedImportSkipsNoExpiredEvent` pass.
+Version 0.5 fixes these routes by [the rule for positions](stream-positions.md). `TestMovedLogReportsRemovalsOnEveryRoute`, `TestMovedLogReportsExpiriesBeforePartialImport` and `TestUnfinishedImportSkipsNoExpiredEvent` pass.
 The trim during an export has no test: the export then lacks a start, which refuses.
 
-## What is open
+## The last route
 
-Events 0 to 3 expire, an import returns event 0, and version 0.4 exports the tenant. That export has no expiry, so a consumer at event 0 skips events 1 to 3 in the destination, as it did in the source.
-The import could refuse every position from before it, but then all consumers of every tenant from version 0.4 would start again. That was not built.
-`TestExportWithoutExpiriesRefusesPositionsAfterReturnedEvent` is an expected failure for this position.
+Events 0 to 3 expire, an import returns event 0, and version 0.4 exports the tenant. That export has no expiry, so a consumer at event 0 skipped events 1 to 3 in the destination.
+The file has no write timestamps, so any of its events may be such a one, even in a stream with an `expired` line: the returned events can expire again, one import at a time.
+
+A new export therefore states in its header that it has all gaps. For any other, the import writes a marker after the last event of each stream.
+Each consumer of such a tenant is refused once, and the positions of its next listing pass the marker. That cost was first judged too high, but only a move of version 0.4 pays it, and the alternative is a silent skip.
+`TestExportWithoutExpiriesRefusesPositionsAfterReturnedEvent` passes.
+
+An import that version 0.4 itself has run stored no such fact, and an upgrade cannot recover it.

@@ -30,8 +30,7 @@ A wholly deleted stream keeps one tombstone, and so its name, until it is erased
 - A position is refused although nothing is missing if its event and all earlier ones were deleted, and a restore without history or a trim by version 0.4 has dropped the tombstones. Starting again repeats no event. Exporting those tombstones would make every export scan all history.
 - A raw key cannot acknowledge a gap, so `After` at a raw append below one is always refused. `Start` and cursors work.
 - An import cannot report the removal of events that the destination has never had, if its input has no trace of it. That is so for an input without a header, and for a raw export that lacks the whole stream.
-- A tenant export of version 0.4 omits an expiry that precedes the import of an earlier event. A consumer at that earlier event passes the gap, as it did in the source.
-  Refusing every position after such an import would close this, and make all consumers of every tenant that is moved from version 0.4 start again.
+- A tenant export of version 0.4 [may omit an expiry](bug-tenant-move-hides-removal.md#the-last-route), so its import refuses every earlier position.
 
 ## Three skips of the first version
 
@@ -39,6 +38,6 @@ A wholly deleted stream keeps one tombstone, and so its name, until it is erased
 | --- | --- | --- |
 | An erasure deletes a stream, and refused positions only from its purge on. A consumer crossed the deleted events to a later append. A crashed erasure left that open until its job was resumed | The tombstones of an erasure's range deletion have a flag, and are gaps. A listing after a deleted event looks for them up to the next value | An early floor, which backups take for a finished purge. A marker per stream, for which the first batch would have to read all keys. A read of the unfinished jobs in each such listing |
 | A second import of raw appends joined the stream across an erasure at the source | Every export with a header counts as complete only from its first version, as that of a tenant did. Earlier events in the destination get a marker | The floors of erasures, which a full export lacks |
-| In the export of version 0.4 described above, a returned event vouched for all later positions | If an import has written the first version of a log's stream, a position needs a version of its own event | A flag in new exports: see above |
+| In the export of version 0.4 described above, a returned event vouched for all later positions | If an import has written the first version of a log's stream, a position needs a version of its own event | A flag in new exports, which was added later for the returned event itself |
 
 The second fix also refuses if the source has only deleted the earlier events, and the third if the position's own event was deleted before a move. `stream_gaps_test.go` has a test of each.

@@ -21,6 +21,8 @@ import (
 type StreamImport struct {
 	// ExportTimestamp is that of the export's snapshot, or 0 for an input without a header.
 	ExportTimestamp uint64
+	// MayLackGaps is set for a tenant export that does not state that it has all gaps. Any of its events may precede one.
+	MayLackGaps bool
 
 	streams map[string]*exportedStream
 }
@@ -94,6 +96,9 @@ func (s *StreamImport) findGap(prefix string, stored *streams.Summary, view *par
 		if start := streams.GetFirstPosition(prefix, timestamp); stored.HasVersionBelow(start) {
 			gap = start
 		}
+	}
+	if s.MayLackGaps && exported.lastPosition != "" {
+		gap = streams.GetFirstPosition(prefix, lastTimestamp+1)
 	}
 	// An erasure here may have destroyed events that are later than the export.
 	erasedEnd := streams.GetFirstPosition(prefix, min(view.HistoryFloors.GetErasureTimestamp(end), view.MaxPurgedTimestamp)+1)

@@ -5,12 +5,12 @@ import (
 	"context"
 	"errors"
 	"regexp"
+	"strings"
 	"testing"
 
 	"github.com/nuvola-fleet/ledger"
 	"github.com/nuvola-fleet/ledger/admin"
 	"github.com/nuvola-fleet/ledger/internal/lab/jobtest"
-	"github.com/nuvola-fleet/ledger/internal/lab/knownbug"
 	"github.com/nuvola-fleet/ledger/table"
 	"github.com/nuvola-fleet/ledger/tuple"
 )
@@ -118,15 +118,26 @@ func TestExportWithoutExpiriesRefusesPositionsAfterReturnedEvent(t *testing.T) {
 		firstExport := d.exportParent("acme", table.ExportOptions{})
 		all, completeExport := d.createPartlyExpiredLog()
 		d.expectReport(1, 2, 0)(d.importParent("acme", firstExport, table.ImportOptions{Overwrite: true}))
-		moved := importIntoNewDatabase(t, regexp.MustCompile(`.*"expired".*\n`).ReplaceAllString(d.exportParent("acme", table.ExportOptions{}), ""))
-		moved.requireRefusedPositions(all[1:], len(all))
-		if bug, err := knownbug.ExpectFailure(t, "tenant-move-hides-removal"), moved.listEventsAfter(all[0].Position); err == nil {
-			bug.Errorf("after the returned event: err=nil, expected ErrHistoryUnavailable")
-		} else {
-			d.requireError(err, ledger.ErrHistoryUnavailable)
+		export := regexp.MustCompile(`.*"expired".*\n`).ReplaceAllString(d.exportParent("acme", table.ExportOptions{}), "")
+		moved := importIntoNewDatabase(t, removeAllGapsField(export))
+		moved.requireRefusedPositions(all, len(all))
+		moved.appendNumberedEvents("acme", 6, 6)
+		listed, err := events.LoadRange(t.Context(), moved.db, table.Query{})
+		if err != nil || len(listed) != 2 {
+			t.Fatalf("eventCount=%d err=%v, expected events 0 and 6", len(listed), err)
 		}
+		moved.requireRefusedPositions(listed, 0)
+
+		// An import by version 0.4 wrote no marker.
+		moved = importIntoNewDatabase(t, export)
+		moved.requireRefusedPositions(all[1:], len(all))
 		moved.overwriteParent(completeExport).requireRefusedPositions(all, 0)
 	})
+}
+
+// removeAllGapsField gives export the header of version 0.4.
+func removeAllGapsField(export string) string {
+	return strings.Replace(export, `,"indexes":{"all_gaps":[]}`, "", 1)
 }
 
 // docs/limits.md states this limit.

@@ -3,6 +3,7 @@ package tenant
 import (
 	"cmp"
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -42,7 +43,7 @@ func WriteExport(ctx context.Context, r *recordremoval.RecordRange, db *ledger.D
 	}
 	header := &ParentHeader{parentExportVersion, r.Parent.GroupName, formatTuple(catalog.DescribeKey(r.Parent.Key)), r.Parent.Types, timestamp, options.Exclude}
 	trailer, err := transfer.Export[parentLine]{
-		Header: &parentLine{Header: header}, RangeCount: len(keys),
+		Header: &parentLine{Header: header, Indexes: map[string][]json.RawMessage{allGapsField: {}}}, RangeCount: len(keys),
 		EncodeRange: func(ctx context.Context, index int, lines *transfer.Encoder[parentLine]) error {
 			scan := *snapshot // Each concurrent scan needs its own finder.
 			encoder := &parentEncoder{lines: lines, parent: r.Parent}

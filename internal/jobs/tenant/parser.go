@@ -57,7 +57,7 @@ func (p *ParentParser) ReadInput(input io.Reader) error {
 func (p *ParentParser) parseLine(line *parentLine) error {
 	switch {
 	case line.Header != nil:
-		return p.parseHeader(line.Header)
+		return p.parseHeader(line.Header, line.Indexes[allGapsField] != nil)
 	case line.Collection != nil:
 		if err := p.parseCollection(line.Collection); err != nil {
 			return err
@@ -71,11 +71,11 @@ func (p *ParentParser) parseLine(line *parentLine) error {
 	return p.parseRecord(line)
 }
 
-func (p *ParentParser) parseHeader(header *ParentHeader) error {
+func (p *ParentParser) parseHeader(header *ParentHeader, hasAllGaps bool) error {
 	if !catalog.IsValidName(header.Group) {
 		return newInputError("%.200q is not the name of a group", header.Group)
 	}
-	p.streams = transfer.StreamImport{ExportTimestamp: min(header.Timestamp, head.MaxTimestamp-1)}
+	p.streams = transfer.StreamImport{ExportTimestamp: min(header.Timestamp, head.MaxTimestamp-1), MayLackGaps: !hasAllGaps}
 	return p.Begin(header)
 }
 

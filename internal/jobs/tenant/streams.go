@@ -17,6 +17,10 @@ import (
 // collection line of its log. Version 0.3 ignores it there, and would refuse a new field of the line.
 const expiredField = "expired"
 
+// allGapsField is the member of parentLine.Indexes, in the header line, that states that no stream lacks its expiredField.
+// Version 0.4 omits that of a stream to which an import has returned an earlier event, and ignores this member.
+const allGapsField = "all_gaps"
+
 // visitStreamStarts passes the position from which each stream in keys is complete to visit, unless that is its first event.
 func (s *ParentSnapshot) visitStreamStarts(ctx context.Context, keys keyrange.Range, visit func(position string) error) error {
 	return s.Engine.GetReader().VisitStreams(ctx, keys.IntersectRange(s.Parent.GetLogKeys()), s.ScanOptions.AsOf.Timestamp, func(_ string, summary *streams.Summary) error {

@@ -228,6 +228,9 @@ var removalMutations = []Mutation{
 	{"position-trusts-imported-event", removalTests, "TestExportWithoutExpiriesRefusesPositionsAfterReturnedEvent", []Edit{
 		{"internal/read/position.go", `err == nil && isImported &&`, `false && isImported &&`},
 	}},
+	{"tenant-import-trusts-earlier-export", removalTests, "TestExportWithoutExpiriesRefusesPositionsAfterReturnedEvent", []Edit{
+		{"internal/jobs/tenant/parser.go", `MayLackGaps: !hasAllGaps`, `MayLackGaps: false`},
+	}},
 	{"raw-import-joins-streams-without-gap", removalTests, "TestSecondImportOfRawAppendsReportsErasureAtSource", []Edit{
 		{"internal/transfer/streams.go", `s.ExportTimestamp != 0 {`, `false {`},
 	}},
