@@ -142,7 +142,7 @@ func (t *remoteTree) fetchFragment(ctx context.Context, options tree.ScanOptions
 	}
 	if err == nil {
 		if f := tree.GetFragment(d); d.FinishDecoding() == nil {
-			t.linkSubtrees(f, options.IsPointRead())
+			t.linkSubtrees(f)
 			return f, nil
 		}
 	} else if !errors.Is(err, ErrNoOwner) {
@@ -161,9 +161,10 @@ func (t *remoteTree) selectTarget(options tree.ScanOptions) replica {
 	return t.client.selectReplica(t.client.sliceMaps.GetSliceMap(t.query.start), t.query.section, options.Keys, options.Reverse)
 }
 
-// linkSubtrees keeps the caller from loading the nodes that the sender of f has left unread. Only a point read leaves any.
-func (t *remoteTree) linkSubtrees(f *tree.Fragment, isPointRead bool) {
-	if !isPointRead || len(f.Pointers) != 1 {
+// linkSubtrees keeps the caller from loading the node that the sender of f has left unread, which has keys outside f.Keys too.
+// Only a point read leaves one. Any scan can become a point read once the sender has restricted it to its slice.
+func (t *remoteTree) linkSubtrees(f *tree.Fragment) {
+	if len(f.Pointers) != 1 {
 		return
 	}
 	knownCount := 0

@@ -200,7 +200,7 @@ func (c *Client) decodeRoots(d *codec.Decoder, part *head.PartialView, source re
 	for index, root := range [...]*tree.Root{&part.LiveRoot, &part.HistoryRoot} {
 		remote := &remoteTree{c, fragmentQuery{start: part.Keys.Start, revision: part.Revision, section: tree.Section(index)}, source, codec.GetList(d, tree.GetFragment)}
 		for _, f := range remote.cached {
-			remote.linkSubtrees(f, f.Keys.IsSingleKey())
+			remote.linkSubtrees(f)
 		}
 		*root = tree.NewRemoteRoot(summaries[index], remote)
 	}

@@ -2,6 +2,9 @@ package mutation
 
 // replicaMutations break the rules of read replicas.
 var replicaMutations = []Mutation{
+	{"scan-expands-pointer-of-point-read", scenarios, "TestListingAcrossSliceOfOneKeyHasOnlyNewestVersions", []Edit{
+		{peerPackage + "/trees.go", `t.linkSubtrees(f)`, ``},
+	}},
 	{"replica-answers-from-cache", scenarios, "TestReplicaConfirmsEachStrongReadThroughTheOwner", []Edit{
 		{peerPackage + "/replica.go", `s.getFreshness(&query)`, `s.getFreshness(&headQuery{})`},
 	}},
