@@ -54,9 +54,7 @@ func (db *DB) ListPage(ctx context.Context, query Query, cursor string, options 
 	}
 	var page read.Page
 	err = db.getEngine().RunOperation(ctx, "list_page", func(ctx context.Context) (err error) {
-		readOptions := read.BuildOptions(options)
-		readOptions.MinTimestamp = removal.NewRemover(db.getEngine()).SelectMinCursorTimestamp(scan.Keys)
-		page, err = db.getEngine().GetReader().ListPage(ctx, scan, cursor, readOptions)
+		page, err = removal.NewRemover(db.getEngine()).ListPage(ctx, scan, cursor, read.BuildOptions(options))
 		return err
 	})
 	if err != nil {

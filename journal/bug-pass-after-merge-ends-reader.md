@@ -16,14 +16,14 @@ its range was erased (`TestRangeErasureLeavesNoTrimmedKeyInMergedHead`). The spa
 A floor that is too narrow gives wrong answers, where the present one only refuses.
 
 **Fix.** Floors stay coarse, and cursors stay young. Under a policy, a feed advances its idle heads to the last multiple of an eighth of the retained history, so all feeds share those PUTs.
-The first page of a listing does the same in an instance that declares the policy. A position that is older than `HistoryAge` is still refused.
+The first page of a listing does the same. A position that is older than `HistoryAge` is still refused.
 
-**Limit.** A feed reads the policies once a minute. A merge and the first pass of a new policy within that minute can still end it.
+**Limit.** Feeds and listings read the policies once a minute. A position from before they have seen a policy can be older than its `HistoryAge`, and is then refused.
 
 **Second fix.** Only `DB.ListPage` did that at first. The page cursor of a table still ended.
 
-**Still open.** A listing knows only the policies that its instance declares. The cursor of any other instance, such as a `ledger` command, can end before `HistoryAge`.
-Reading the stored policies would take a GET for each first page, or a cache of them. Neither was built.
+**Third fix.** A listing knew only the policies that its instance declared, so the cursor of any other, such as a `ledger` command, still ended. It now reads the stored ones.
+To keep that GET out of most calls, it first lists the page, and consults the policies only if there is a cursor with a timestamp over 5 s old. It lists again if that is too old.
+A listing of one page therefore no longer takes a PUT. The cursor of an index follows its table's policy.
 
-**Tests.** `TestPassAfterMergeKeepsFeedOfUntrimmedKeys`, `TestPassAfterMergeKeepsPageCursorOfUntrimmedKeys` and `TestPassAfterMergeKeepsPageCursorOfIdleParent` pass.
-`TestPassAfterMergeKeepsPageCursorOfInstanceWithoutPolicy` is an expected failure.
+**Tests.** `TestPassAfterMergeKeepsFeedOfUntrimmedKeys`, `TestPassAfterMergeKeepsPageCursorOfUntrimmedKeys`, `TestPassAfterMergeKeepsPageCursorOfIdleParent` and `TestPassAfterMergeKeepsPageCursorOfInstanceWithoutPolicy`.

@@ -183,7 +183,6 @@ func (l listing[K, V]) ListPage(ctx context.Context, db *ledger.DB, query Query,
 				return errUnversioned
 			}
 			if cursor == "" {
-				r.options.MinTimestamp = max(r.options.MinTimestamp, removal.NewRemover(e).SelectMinCursorTimestamp(r.scan.Keys))
 				if err := r.coverRecords(ctx, e); err != nil {
 					return err
 				}
@@ -192,7 +191,11 @@ func (l listing[K, V]) ListPage(ctx context.Context, db *ledger.DB, query Query,
 			r.options.GetPage = func(ctx context.Context, session *read.Session, scan read.Scan) ([]tree.Entry, error) {
 				return r.layout.GetPage(ctx, e, session, scan)
 			}
-			listed, err := e.GetReader().ListPage(ctx, r.scan, cursor, r.options)
+			var recordKeys []keyrange.Range // A table's policy also trims its indexes.
+			if r.index != nil {
+				recordKeys = append(recordKeys, r.index.Table.GetAllKeys())
+			}
+			listed, err := removal.NewRemover(e).ListPage(ctx, r.scan, cursor, r.options, recordKeys...)
 			if r.index != nil && errors.Is(err, read.ErrCursorMismatch) {
 				return l.explainCursorMismatch(ctx, e, r.index, query, cursor)
 			}

@@ -108,6 +108,15 @@ func (r Registry) ReplacePolicy(ctx context.Context, scope Scope, ages Ages) err
 	})
 }
 
+// ReadPolicies returns the stored policies.
+func (r Registry) ReadPolicies(ctx context.Context) ([]Policy, error) {
+	current, _, err := r.readState(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return current.policies, nil
+}
+
 // ReadAges returns the longest of declared and the ages that are stored for any key of scope.
 func (r Registry) ReadAges(ctx context.Context, scope Scope, declared Ages) (Ages, error) {
 	current, _, err := r.readState(ctx)

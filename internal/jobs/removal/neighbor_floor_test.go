@@ -10,7 +10,6 @@ import (
 	"github.com/nuvola-fleet/ledger"
 	"github.com/nuvola-fleet/ledger/admin"
 	"github.com/nuvola-fleet/ledger/internal/lab/jobtest"
-	"github.com/nuvola-fleet/ledger/internal/lab/knownbug"
 	"github.com/nuvola-fleet/ledger/internal/lab/remnants"
 	"github.com/nuvola-fleet/ledger/objectstore/memstore"
 )
@@ -86,7 +85,7 @@ func TestPassAfterMergeKeepsPageCursorOfUntrimmedKeys(t *testing.T) {
 
 func TestPassAfterMergeKeepsPageCursorOfInstanceWithoutPolicy(t *testing.T) {
 	runInDatabase(t, func(t *testing.T, d *database) {
-		bug, query := knownbug.ExpectFailure(t, "pass-after-merge-ends-reader"), ledger.Query{Prefix: "jobs/b", Limit: 1}
+		query := ledger.Query{Prefix: "jobs/b", Limit: 1}
 		d.createIdleAndBusyPartitions()
 		d.requireError(d.db.DeclareRetention("jobs/", ledger.Retention{HistoryAge: time.Hour}), nil)
 		time.Sleep(55 * time.Minute)
@@ -95,9 +94,7 @@ func TestPassAfterMergeKeepsPageCursorOfInstanceWithoutPolicy(t *testing.T) {
 		d.requireError(err, nil)
 		d.mergeAt("jobs/m")
 		time.Sleep(45 * time.Minute)
-		if second, err := reader.ListPage(t.Context(), query, first.Cursor); errors.Is(err, ledger.ErrHistoryUnavailable) {
-			bug.Errorf("err=%v, expected the second page of a cursor that is younger than HistoryAge", err)
-		} else if err != nil || len(second.Entries) != 1 || second.Entries[0].Key != "jobs/b2" {
+		if second, err := reader.ListPage(t.Context(), query, first.Cursor); err != nil || len(second.Entries) != 1 || second.Entries[0].Key != "jobs/b2" {
 			t.Errorf("second page=%+v err=%v, expected jobs/b2", second, err)
 		}
 	})
