@@ -25,7 +25,7 @@ func newWritableDeclaration(info CollectionInfo) *catalog.TableDeclaration {
 }
 
 // InsertRecord is Table.InsertRecord for a collection of KindTable. It maintains the declared indexes, counts and
-// sums of c.Info. With a function index, the commit fails with ErrSchemaMismatch. Nothing checks value against a Go type.
+// sums of c.Info. With a function index, the commit fails with ErrSchemaMismatch. Of value, it checks only the indexed and summed fields.
 func (c *UntypedCollection) InsertRecord(tx *ledger.Tx, key tuple.Tuple, value []byte) error {
 	return c.addRecordWrite(tx, head.OperationInsert, key, value)
 }
@@ -48,6 +48,9 @@ func (c *UntypedCollection) addRecordWrite(tx *ledger.Tx, operation head.Operati
 	if err != nil {
 		return err
 	}
+	if err := c.checkNotation(key, string(value)); err != nil {
+		return err
+	}
 	state := indexing.GetWriteState(tx)
 	if operation == head.OperationPut {
 		old, err := state.Transaction.GetEntries(state.Context, write.Key)
@@ -58,6 +61,23 @@ func (c *UntypedCollection) addRecordWrite(tx *ledger.Tx, operation head.Operati
 		write.Value = recordvalue.AddVersion(string(value), version)
 	}
 	state.AddRecordWrite(c.declaration, write, true)
+	return nil
+}
+
+// checkNotation refuses a value that the table's Go type could not decode because of an indexed or summed field.
+func (c *UntypedCollection) checkNotation(key tuple.Tuple, value string) (err error) {
+	value, _ = recordvalue.CutVersion(value)
+	for _, index := range c.declaration.GetIndexes() {
+		if index.Fields != nil {
+			err = index.Fields.CheckNotation(value)
+		}
+		if err == nil && index.Aggregate != nil && index.Aggregate.Amount != nil {
+			err = index.Aggregate.Amount.CheckNotation(value)
+		}
+		if err != nil {
+			return fmt.Errorf("%w: record %v does not fit %v: %w", ErrSchemaMismatch, key, index, err)
+		}
+	}
 	return nil
 }
 

@@ -36,3 +36,26 @@ func TestOutdatedProgramIsNotAdvisedToDropUniqueIndex(t *testing.T) {
 		}
 	}
 }
+
+func TestUntypedWriteIsIndexedAsGoDecodesIt(t *testing.T) {
+	type account struct {
+		Email string `json:"email"`
+		Seats int    `json:"seats"`
+	}
+	db, ctx, accounts := ledgertest.OpenDatabase(t), t.Context(), table.NewTable[string, account]("accounts")
+	table.DeclareUniqueIndex[string](accounts, "email", table.OnField("Email"))
+	seats := table.DeclareSum[struct{}](accounts, "seats", "Seats")
+	requireSuccess(t, putValue(t, db, accounts, account{"alice@test", 1}))
+	untyped := requireResult(table.OpenCollection(ctx, db, "accounts", ""))(t)
+	putJSON := func(value string) error {
+		_, err := db.RunTransaction(ctx, func(tx *ledger.Tx) error { return untyped.ReplaceRecord(tx, tuple.Tuple{"bob"}, []byte(value)) })
+		return err
+	}
+	requireError(t, putJSON(`{"email":"bob@test","Email":"alice@test"}`), ledger.ErrKeyExists)
+	requireError(t, putJSON(`{"email":"alice@test","email":null}`), table.ErrSchemaMismatch)
+	requireError(t, putJSON(`{"email":"bob@test","seats":"5"}`), table.ErrSchemaMismatch)
+	requireSuccess(t, putJSON(`{"email":"bob@test","seats":5,"Seats":7}`))
+	if total := requireResult(seats.LoadTotal(ctx, db, struct{}{}))(t); total != 8 {
+		t.Errorf("total=%d, expected 8", total)
+	}
+}

@@ -21,14 +21,14 @@ import (
 // An absent or null member has the zero value. With isSparse, it omits an index value if all
 // its fields from the record's value are zero or, if it has only fields from the key, if all those are.
 func (d *Definition) ComputeValues(key, value string, isSparse bool) (values []string, err error) {
-	var root gjson.Result
+	var root occurrences
 	if d.usesValue {
 		if !gjson.Valid(value) {
 			return nil, errors.New("the value is not JSON")
 		}
-		root = gjson.Parse(value)
+		root = occurrences{gjson.Parse(value)}
 	}
-	err = visitPath(root, d.sharedPath, func(shared gjson.Result) error {
+	err = visitPath(root, d.sharedPath, func(shared occurrences) error {
 		var indexValue string
 		hasNonzeroField := false
 		for position := range d.fields {
@@ -52,48 +52,61 @@ func (d *Definition) ComputeValues(key, value string, isSparse bool) (values []s
 	return slices.Compact(values), err
 }
 
-// visitPath calls visit with each JSON value at path in value: exactly once, unless path has a multivalued step.
-func visitPath(value gjson.Result, path []step, visit func(gjson.Result) error) (err error) {
-	for position, s := range path {
-		if value.Type != gjson.Null && (value.Type != gjson.JSON || value.IsArray() != (s.kind == stepEachElement)) {
-			return fmt.Errorf("the JSON value before the step %s%s is of another kind", s.kind, s.name)
-		}
-		if !s.isMultivalued() {
-			value = findMember(value, s)
+// CheckNotation refuses a new value with a field of d in a notation that encoding/json neither writes nor decodes, such as "5" for an int.
+// ComputeValues accepts that in stored values, which an earlier version of the Go type may have written.
+func (d *Definition) CheckNotation(value string) error {
+	if !gjson.Valid(value) {
+		return nil // ComputeValues reports this.
+	}
+	for position := range d.fields {
+		field := &d.fields[position]
+		if field.isInKey || len(field.path) > 0 && field.path[len(field.path)-1].kind == stepEachMapKey {
 			continue
 		}
-		if value.Type != gjson.Null {
-			value.ForEach(func(name, child gjson.Result) bool {
-				if s.kind == stepEachMapKey {
-					child = name
-				}
-				err = visitPath(child, path[position+1:], visit)
-				return err == nil
-			})
-		}
-		return err
-	}
-	return visit(value)
-}
-
-// findMember takes the last of several members with one name, as encoding/json does.
-func findMember(object gjson.Result, s step) (found gjson.Result) {
-	if !object.IsObject() {
-		return found
-	}
-	isExact := false
-	for name, member := range object.ForEach {
-		if name.Str == s.name {
-			found, isExact = member, true
-		} else if !isExact && s.kind == stepField && strings.EqualFold(name.Str, s.name) {
-			found = member
+		err := visitPath(occurrences{gjson.Parse(value)}, field.path, func(values occurrences) error {
+			if slices.ContainsFunc(values, func(value gjson.Result) bool { return !field.hasNotation(value) }) {
+				return fmt.Errorf("the JSON is not of type %s", field.describeNotation())
+			}
+			return nil
+		})
+		if err != nil {
+			return fmt.Errorf("field %v: %w", field, err)
 		}
 	}
-	return found
+	return nil
 }
 
-// encodeElement returns f as a tuple element. shared is the current value at Definition.sharedPath in root.
-func (f *Field) encodeElement(key string, root, shared gjson.Result) (encoded string, err error) {
+func (f *Field) describeNotation() string {
+	if f.isQuoted {
+		return f.elementType + " in quotes"
+	}
+	return f.elementType
+}
+
+// hasNotation reports whether encoding/json decodes value into the kind of Go type that f has.
+func (f *Field) hasNotation(value gjson.Result) bool {
+	if value.Type == gjson.Null {
+		return true
+	}
+	if f.isQuoted {
+		if value.Type != gjson.String || !gjson.Valid(value.Str) {
+			return false
+		}
+		value = gjson.Parse(value.Str)
+	}
+	switch f.elementType {
+	case "integer", "float":
+		return value.Type == gjson.Number
+	case "boolean":
+		return value.IsBool()
+	case "time":
+		return new(time.Time).UnmarshalJSON([]byte(value.Raw)) == nil
+	}
+	return f.size == 0 || value.IsArray()
+}
+
+// encodeElement returns f as a tuple element. shared is the current variable at Definition.sharedPath in root.
+func (f *Field) encodeElement(key string, root, shared occurrences) (encoded string, err error) {
 	if f.isInKey {
 		return f.encodeKeyElement(key)
 	}
@@ -101,11 +114,27 @@ func (f *Field) encodeElement(key string, root, shared gjson.Result) (encoded st
 	if sharedLength > 0 {
 		root = shared
 	}
-	err = visitPath(root, f.path[sharedLength:], func(value gjson.Result) (err error) {
-		encoded, err = f.encodeJSON(value)
+	err = visitPath(root, f.path[sharedLength:], func(values occurrences) (err error) {
+		encoded, err = f.encodeOccurrences(values)
 		return err
 	})
 	return encoded, err
+}
+
+// encodeOccurrences converts the last of values. If that is null, an earlier one may remain in effect, so it must be zero too.
+func (f *Field) encodeOccurrences(values occurrences) (string, error) {
+	last := values.getLast()
+	encoded, err := f.encodeJSON(last)
+	// An element of a byte array can be null too.
+	if err != nil || len(values) < 2 || last.Type != gjson.Null && (!last.IsArray() || !strings.Contains(last.Raw, "null")) {
+		return encoded, err
+	}
+	for _, value := range values {
+		if earlier, _ := f.encodeJSON(value); value.Type != gjson.Null && earlier != encoded {
+			return "", errAmbiguous
+		}
+	}
+	return encoded, nil
 }
 
 func (f *Field) encodeKeyElement(key string) (string, error) {
@@ -138,9 +167,12 @@ func (f *Field) encodeJSON(value gjson.Result) (string, error) {
 	case f.elementType == "string" && (value.Type == gjson.String || value.Type == gjson.Null):
 		return stringCodec.EncodeKey(f.transformText(text, false)), nil
 	case f.elementType == "bytes":
-		content := make([]byte, f.size)
+		content := []byte{}
 		if value.Type != gjson.Null {
 			err = json.Unmarshal([]byte(value.Raw), &content)
+		}
+		if f.size > 0 { // An array drops further elements, and has zeros for missing ones.
+			content = append(content, make([]byte, f.size)...)[:f.size]
 		}
 		element = content
 	case f.isFloat32():
@@ -149,7 +181,7 @@ func (f *Field) encodeJSON(value gjson.Result) (string, error) {
 		element, err = tupletext.ParseElement(text, f.elementType)
 	}
 	if element == nil || err != nil {
-		return "", fmt.Errorf("the stored JSON is not of type %s", f.elementType)
+		return "", fmt.Errorf("the JSON is not of type %s", f.elementType)
 	}
 	return tuple.EncodeTuple(tuple.Tuple{element})
 }

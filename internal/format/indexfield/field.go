@@ -17,10 +17,12 @@ import (
 type stepKind string
 
 const (
-	// stepField selects the member with a name or, if there is none, with that name in another letter case.
+	// stepField selects the members with a name in any letter case. The struct has no other field with such a name.
 	stepField stepKind = "."
 	// stepMapElement selects the member with exactly a name.
-	stepMapElement  stepKind = "/"
+	stepMapElement stepKind = "/"
+	// stepIntegerKey selects the member whose name is an integer in any decimal notation, such as "80" or "080".
+	stepIntegerKey  stepKind = "#"
 	stepEachElement stepKind = "[]"
 	stepEachMapKey  stepKind = "{}"
 )
@@ -28,6 +30,8 @@ const (
 type step struct {
 	kind stepKind
 	name string
+	// length is that of a Go array, and 0 for a slice.
+	length int
 }
 
 func (s step) isMultivalued() bool { return s.kind == stepEachElement || s.kind == stepEachMapKey }
@@ -41,7 +45,9 @@ type Field struct {
 	keyPosition int
 	path        []step
 	// size is 4 for a float32, the length of a byte array, and otherwise 0.
-	size       int
+	size int
+	// isQuoted means that a number or boolean has the JSON option "string".
+	isQuoted   bool
 	transforms []Transform
 }
 
@@ -54,6 +60,8 @@ func (f *Field) getSharedPath() []step {
 	return path
 }
 
+const quotedText = "quoted"
+
 var plainNamePattern = regexp.MustCompile(`^[\w-]+$`)
 
 func (f *Field) String() string {
@@ -65,6 +73,9 @@ func (f *Field) String() string {
 	}
 	for _, s := range f.path {
 		if text.WriteString(string(s.kind)); s.isMultivalued() {
+			if s.length > 0 {
+				text.WriteString(strconv.Itoa(s.length))
+			}
 			continue
 		}
 		if plainNamePattern.MatchString(s.name) {
@@ -75,6 +86,9 @@ func (f *Field) String() string {
 	}
 	if f.size != 0 {
 		fmt.Fprintf(&text, ":%d", f.size)
+	}
+	if f.isQuoted {
+		text.WriteString(":" + quotedText)
 	}
 	for _, transform := range f.transforms {
 		text.WriteString("|" + string(transform))
@@ -122,9 +136,9 @@ func (d *Definition) IsMultivalued() bool { return d.sharedPath != nil }
 // UsesValue reports whether a field is in the record's value, which must then be JSON.
 func (d *Definition) UsesValue() bool { return d.usesValue }
 
-var tokenPattern = regexp.MustCompile(`(,value|,key|\[\]|\{\}|[./:|])("(?:[^"\\]|\\.)*"|[\w@-]*)`)
+var tokenPattern = regexp.MustCompile(`(,value|,key|\[\]|\{\}|[./#:|])("(?:[^"\\]|\\.)*"|[\w@-]*)`)
 
-// maxSize is above the length of any byte array that fits into an index value.
+// maxSize is above the length of any array that fits into an index.
 const maxSize = 1 << 16
 
 // ParseDefinition reverses Definition.String for an index with elementTypes.
@@ -143,14 +157,16 @@ func ParseDefinition(text string, elementTypes []string) (*Definition, error) {
 		}
 		switch field := &fields[len(fields)-1]; operator {
 		case ":":
-			field.size = number
+			field.size, field.isQuoted = max(field.size, number), operand == quotedText
+		case string(stepEachElement):
+			field.path = append(field.path, step{kind: stepEachElement, length: number})
 		case "|":
 			field.transforms = append(field.transforms, Transform(operand))
 		default:
 			if name, err := strconv.Unquote(operand); err == nil {
 				operand = name
 			}
-			field.path = append(field.path, step{stepKind(operator), operand})
+			field.path = append(field.path, step{kind: stepKind(operator), name: operand})
 		}
 	}
 	d, err := NewDefinition(fields)

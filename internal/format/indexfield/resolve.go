@@ -112,6 +112,9 @@ func (f *Field) resolveValuePath(t jsontype.Type, names []string, target reflect
 		if err != nil {
 			return nil, err
 		}
+		field, _ := t.FindField(next.name)
+		f.isQuoted = field.IsQuoted() && !nextType.HasKind(reflect.Struct, reflect.Slice, reflect.Array, reflect.Interface) &&
+			slices.Contains([]string{"integer", "float", "boolean"}, f.elementType)
 		f.path, t = append(f.path, next), nextType
 	}
 	switch {
@@ -137,19 +140,33 @@ func resolveStep(t jsontype.Type, name string) (step, jsontype.Type, error) {
 	case isDynamic(t) && isEach:
 		return step{kind: stepEachElement}, t, nil
 	case isDynamic(t):
-		return step{stepMapElement, name}, t, nil
+		return step{kind: stepMapElement, name: name}, t, nil
 	case t.HasOwnEncoder():
 		return step{}, t, newOwnEncoderError(t)
 	case t.HasKind(reflect.Map) && isEach:
 		return step{kind: stepEachMapKey}, jsontype.NewType(t.Go.Key()), nil
 	case t.HasKind(reflect.Map):
-		return step{stepMapElement, name}, t.GetElementType(), nil
-	case isEach && (t.HasKind(reflect.Array) || t.HasKind(reflect.Slice) && t.Go.Elem().Kind() != reflect.Uint8):
+		key, err := resolveMapKey(jsontype.NewType(t.Go.Key()), name)
+		return key, t.GetElementType(), err
+	case isEach && t.HasKind(reflect.Array):
+		return step{kind: stepEachElement, length: t.Go.Len()}, t.GetElementType(), nil
+	case isEach && t.HasKind(reflect.Slice) && t.Go.Elem().Kind() != reflect.Uint8:
 		return step{kind: stepEachElement}, t.GetElementType(), nil
 	case isEach:
 		return step{}, t, fmt.Errorf("type %v is not stored as a JSON array or a map", t.Go)
 	}
 	return resolveField(t, name)
+}
+
+func resolveMapKey(keyType jsontype.Type, name string) (step, error) {
+	if keyType.HasKind(reflect.String) || keyType.HasOwnEncoder() {
+		return step{kind: stepMapElement, name: name}, nil
+	}
+	key := step{kind: stepIntegerKey, name: name}
+	if !key.matchesName(name) {
+		return key, fmt.Errorf("the map has keys of type %v, and %q is not an integer in its shortest form", keyType.Go, name)
+	}
+	return key, nil
 }
 
 func resolveField(t jsontype.Type, name string) (step, jsontype.Type, error) {
@@ -172,5 +189,5 @@ func resolveField(t jsontype.Type, name string) (step, jsontype.Type, error) {
 	if field.IsQuoted() && field.Type.HasKind(reflect.String) && !isDynamic(field.Type) {
 		return step{}, t, fmt.Errorf(`field %s of type %v is a string with the JSON option "string"`, name, t.Go)
 	}
-	return step{stepField, field.Name}, field.Type, nil
+	return step{kind: stepField, name: field.Name}, field.Type, nil
 }
