@@ -35,17 +35,19 @@ var routeRounds = map[string]func(*run, context.Context) error{
 	"rejected_outbox": (*run).runRejectedOutboxRound,
 }
 
-// recordRouteCalls starts rounds for r.Duration.
+// recordRouteCalls starts rounds for r.Duration, and at least one.
 func (r *run) recordRouteCalls(ctx context.Context) error {
 	loadContext, cancel := context.WithTimeout(ctx, r.Duration)
 	defer cancel()
-	for r.writeUntilPosted(loadContext); loadContext.Err() == nil; r.writeUntilPosted(loadContext) {
+	r.writeUntilPosted(loadContext)
+	for isFirst := true; isFirst || loadContext.Err() == nil; isFirst = false {
 		if err := routeRounds[r.routeRoundName](r, ctx); err != nil {
 			return err
 		}
 		r.mutex.Lock()
 		r.report.Counts["rounds"]++
 		r.mutex.Unlock()
+		r.writeUntilPosted(loadContext)
 	}
 	return r.recordFinalState(ctx, []string{combinedGroup, directGroup})
 }

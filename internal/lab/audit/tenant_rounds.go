@@ -19,11 +19,11 @@ const ruleResumedCall Rule = "resumed-call"
 
 var seatNames = []string{"a", "b", "c", "d"}
 
-// runTenantRounds starts rounds until loadContext ends. ctx bounds the last one.
+// runTenantRounds starts one round of each kind, and more until loadContext ends. ctx bounds the last one.
 func (r *run) runTenantRounds(ctx, loadContext context.Context) error {
 	kinds := []Kind{kindImportTenant, kindRestoreTenant, kindDeleteTenant}
 	err := errors.Join(r.restartProcess(ctx, stalledProcessIndex, false), r.restartProcess(ctx, repeatingProcessIndex, false))
-	for number := 0; err == nil && loadContext.Err() == nil; number++ {
+	for number := 0; err == nil && (number < len(kinds) || loadContext.Err() == nil); number++ {
 		// The first commit of an import or a restore takes the tenant's claim, and the second changes its records.
 		err = r.runTenantRound(ctx, Request{Kind: kinds[number%len(kinds)], Prefix: fmt.Sprint("tenant", number), StalledFlipNumber: 1 + number%2})
 	}

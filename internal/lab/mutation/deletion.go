@@ -1,6 +1,6 @@
 package mutation
 
-// Both a scripted test and the simulation must detect these edits.
+// Both a scripted test and a script of the simulation must detect these edits.
 var (
 	expiryTrustsListing         = Edit{"internal/jobs/expiry/pass.go", ` && s.dueValues.ContainsKey(entries[0].Value)`, ``}
 	expiryUsesLaterClock        = Edit{"internal/jobs/expiry/pass.go", `now, isKnown := s.engine.GetResolver().Store.GetConfirmedTime()`, `now, isKnown := s.engine.GetResolver().Store.GetLatestTime(), true`}
@@ -34,10 +34,10 @@ var expiryMutations = []Mutation{
 	}},
 }
 
-// simulatedDeletionMutations show that the simulation checks expiry, range deletion and leases.
+// simulatedDeletionMutations show that the clients of the simulation check expiry, range deletion and leases.
 var simulatedDeletionMutations = []Mutation{
-	{"simulated-expiry-trusts-listing", "internal/lab/sim", "TestDeletions", []Edit{expiryTrustsListing}},
-	{"simulated-expiry-uses-later-clock", "internal/lab/sim", "TestDeletions", []Edit{expiryUsesLaterClock}},
-	{"simulated-range-deletion-leaves-index-entries", "internal/lab/sim", "TestDeletions", []Edit{rangeDeletionIgnoresIndexes}},
-	{"simulated-lease-check-ignores-token", "internal/lab/sim", "TestDeletions", []Edit{leaseCheckIgnoresToken}},
+	{"simulated-expiry-trusts-listing", "internal/lab/sim", "TestScriptedRenewalDuringExpiryPass", []Edit{expiryTrustsListing}},
+	{"simulated-expiry-uses-later-clock", "internal/lab/sim", "TestScriptedExpiryWithStoreClockAhead", []Edit{expiryUsesLaterClock}},
+	{"simulated-range-deletion-leaves-index-entries", "internal/lab/sim", "TestScriptedDeletionOfIndexedRange", []Edit{rangeDeletionIgnoresIndexes}},
+	{"simulated-lease-check-ignores-token", "internal/lab/sim", "TestScriptedWriteWithSupersededLease", []Edit{leaseCheckIgnoresToken}},
 }

@@ -142,7 +142,7 @@ var libraryMutations = []Mutation{
 	{"append-conflicts-with-no-write", scenarios, "TestEveryWriteFollowsEveryCommittedWrite", []Edit{
 		{"internal/format/head/intent.go", ` || other.mayAppendAt(&target, in.ID)`, ``},
 	}},
-	{"simulated-append-conflicts-with-no-write", "internal/lab/sim", "TestOutcomes", []Edit{
+	{"simulated-append-conflicts-with-no-write", "internal/lab/sim", "TestScriptedWriteOfAppendedKey", []Edit{
 		{"internal/format/head/intent.go", `other.mayAppendAt(&target, in.ID)`, `false`},
 	}},
 	{"late-append-replaces-later-version", scenarios, "TestLateResolutionStaysBelowLaterVersions", []Edit{

@@ -19,7 +19,7 @@ var parentMutations = []Mutation{
 		{"internal/format/head/deletion.go", `d.Filter.MatchesVersion(version)`, `true`},
 	}},
 	{"parent-operation-ignores-job-id", removalTests, "TestStalledParentOperationKeepsCommitAfterRepetition", restartEachCall},
-	{"simulated-parent-operation-resumes-unfenced", "internal/lab/sim", "TestTenants", ignoreJobState},
+	{"simulated-parent-operation-resumes-unfenced", "internal/lab/sim", "TestScriptedResumptionOfStalledParentOperations", ignoreJobState},
 	{"audited-parent-operation-resumes-unfenced", "cmd/ledger", "TestAuditOfMixedFleetHasNoViolation", ignoreJobState},
 	{"parent-operation-ignores-generation", removalTests, "TestErasureOfEmptyParentSupersedesImportDuringItsCheck", restartEachCall[1:]},
 	{"parent-operation-keeps-outdated-check", removalTests, "TestNewJobWritesWhatWasRevertedDuringItsCheck", []Edit{

@@ -138,7 +138,7 @@ var removalMutations = []Mutation{
 	{"export-omits-range-tombstones", scenarios, "TestRangeDeletionReadsTheSameBeforeAndAfterCompaction", []Edit{
 		{"internal/read/versions.go", `w.deletions = s.getDeletions(p)`, ``},
 	}},
-	{"compaction-omits-superseded-tombstone", "internal/lab/sim", "TestRemovals", []Edit{
+	{"compaction-omits-superseded-tombstone", scenarios, "TestCompactionStoresTombstoneOfKeyThatWasWrittenAgain", []Edit{
 		{"internal/format/compaction/compaction.go", `superseded = append(superseded, tombstone)`, ``},
 	}},
 	{"range-deletion-covers-idempotency-records", scenarios, "TestRangeDeletionKeepsIdempotencyRecordsAndReadsNoNode", []Edit{
@@ -207,7 +207,7 @@ var removalMutations = []Mutation{
 	{"expiry-trusts-one-clock", removalTests, "TestOneWrongClockExpiresNothing", []Edit{
 		{"internal/jobs/removal/retention.go", `now.Add(-age)`, `r.partitions.Store.GetLatestTime().In(now.Location()).Add(-age)`},
 	}},
-	{"expiry-deletes-renewed-value", "internal/lab/sim", "TestRemovals", []Edit{
+	{"expiry-deletes-renewed-value", scenarios, "TestRetentionKeepsValueThatWasRenewedDuringPass", []Edit{
 		{"internal/jobs/removal/expiry.go", `entry.IsTombstone() || entry.Timestamp > p.cutoff`, `entry.IsTombstone()`},
 	}},
 	{"trim-removes-tombstone-of-retained-value", removalTests, "TestTrimmingKeepsDeletionOfRetainedValue", []Edit{
@@ -246,7 +246,7 @@ var removalMutations = []Mutation{
 	{"instance-publishes-erased-start-key", removalTests, "TestSplitElsewherePublishesNoErasedStartKey", []Edit{
 		{"internal/partition/directory/erase.go", `stored.revision < owner.stored.revision`, `true`},
 	}},
-	{"merge-drops-range-deletions", "internal/lab/sim", "TestRemovals", []Edit{
+	{"merge-drops-range-deletions", scenarios, "TestMergeKeepsRangeDeletionOfUpperHead", []Edit{
 		{"internal/format/head/merge.go", `slices.Concat(h.RangeDeletions, upper.RangeDeletions)`, `h.RangeDeletions`},
 	}},
 	{"history-retry-keeps-buffered-versions", scenarios, "TestHistoryScanRestartsIfOnlyBufferedVersionsWereErased", []Edit{

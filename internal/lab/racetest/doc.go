@@ -7,5 +7,10 @@
 // The detector compares happens-before order, so it needs no second processor.
 package racetest
 
+import "runtime"
+
+// WorkerCount is the count of child processes among which a test may divide its work.
+var WorkerCount = runtime.GOMAXPROCS(0)
+
 // SlowdownFactor is a lower bound of the factor by which the race detector slows this binary down.
 var SlowdownFactor = 1

@@ -5,6 +5,6 @@ package racetest
 import "runtime"
 
 func init() {
-	runtime.GOMAXPROCS(1)
 	SlowdownFactor = 5
+	WorkerCount = max(runtime.GOMAXPROCS(1)/SlowdownFactor, 1) // Each worker also needs several times the memory.
 }

@@ -33,10 +33,7 @@ func (c deletionClient) holdLeases() {
 	c.repeatUntilFinished("hold_lease", []error{table.ErrLeaseHeld, table.ErrLeaseLost}, func(ctx context.Context, db *ledger.DB) error {
 		startedAt := time.Now()
 		useLease := func(ctx context.Context, lease table.Lease[string]) error {
-			c.countEvent("acquisition")
-			c.run.mutex.Lock()
-			c.run.acquisitions = append(c.run.acquisitions, leaseAcquisition{lease.Token, startedAt, time.Now()})
-			c.run.mutex.Unlock()
+			c.recordAcquisition(lease, startedAt)
 			return c.writeWithLease(ctx, db, lease)
 		}
 		if c.random.DrawBool(0.3) {
@@ -48,6 +45,13 @@ func (c deletionClient) holdLeases() {
 		}
 		return useLease(ctx, lease)
 	})
+}
+
+func (c deletionClient) recordAcquisition(lease table.Lease[string], startedAt time.Time) {
+	c.countEvent("acquisition")
+	c.run.mutex.Lock()
+	defer c.run.mutex.Unlock()
+	c.run.acquisitions = append(c.run.acquisitions, leaseAcquisition{lease.Token, startedAt, time.Now()})
 }
 
 func (c deletionClient) writeWithLease(ctx context.Context, db *ledger.DB, lease table.Lease[string]) error {

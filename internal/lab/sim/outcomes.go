@@ -97,16 +97,20 @@ func (s *outcomeRun) runRandomCall(r workload.Random) {
 			return nil
 		})
 	default:
-		commit := s.runCall(r, "append", &outcomeCall{}, "aaa", func(tx *ledger.Tx) error {
-			tx.AppendValue(outcomeLog, []byte("1"))
+		s.appendAndAdd(r)
+	}
+}
+
+func (s *outcomeRun) appendAndAdd(r workload.Random) {
+	commit := s.runCall(r, "append", &outcomeCall{}, "aaa", func(tx *ledger.Tx) error {
+		tx.AppendValue(outcomeLog, []byte("1"))
+		return nil
+	})
+	if key := commit.GetAppendKey(outcomeLog, 0); commit.Timestamp != 0 {
+		s.runCall(r, "appended_key_write", &outcomeCall{appendedKey: key}, workload.DrawElement(r, "z", "aaz"), func(tx *ledger.Tx) error {
+			tx.AddValue(key, 1)
 			return nil
 		})
-		if key := commit.GetAppendKey(outcomeLog, 0); commit.Timestamp != 0 {
-			s.runCall(r, "appended_key_write", &outcomeCall{appendedKey: key}, workload.DrawElement(r, "z", "aaz"), func(tx *ledger.Tx) error {
-				tx.AddValue(key, 1)
-				return nil
-			})
-		}
 	}
 }
 

@@ -80,6 +80,8 @@ type simulation struct {
 	driver     *workload.Driver
 	// instanceCount excludes the instance that reads the final state.
 	instanceCount int
+	// isScripted turns the random faults and the clock offsets off.
+	isScripted bool
 	// hasStoreClockFaults makes the store report its time, and keeps the instances' clocks right.
 	hasStoreClockFaults bool
 	// Each of these promises timestamp order across instances: a stored bound of the offsets, or members of which only the first has clock steps.
@@ -141,7 +143,9 @@ func (s *simulation) runPhases(runClients func(), readFinalState func(reader *pr
 	s.profile = workload.DrawProfile(r, "", meanRequestCount)
 	driver := workload.NewDriver(s, instanceCount, s.seed)
 	s.driver, s.instanceCount, s.latencyLimit = driver, instanceCount, maxLatency
-	if s.faults.adjustToProfile(s.profile); s.hasStoreClockFaults {
+	if s.faults.adjustToProfile(s.profile); s.isScripted {
+		s.faults = faultProfile{minLatency: s.faults.minLatency, reportsTime: true}
+	} else if s.hasStoreClockFaults {
 		s.faults.reportsTime, s.faults.maxClockOffset = true, 0
 	}
 	settings := config.NewConfig()
@@ -169,7 +173,9 @@ func (s *simulation) runPhases(runClients func(), readFinalState func(reader *pr
 	if isJoinedFirst {
 		s.waitUntilJoined()
 	}
-	s.startFaults()
+	if !s.isScripted {
+		s.startFaults()
+	}
 	runClients()
 
 	s.stopFaults()

@@ -31,7 +31,7 @@ import (
 var (
 	seedCount       = flag.Uint64("seeds", defaultSeedCount, "number of seeds")
 	firstSeed       = flag.Uint64("first-seed", 1, "first seed")
-	workerCount     = flag.Int("workers", runtime.GOMAXPROCS(0), "number of worker processes")
+	workerCount     = flag.Int("workers", racetest.WorkerCount, "number of worker processes")
 	maxFailureCount = flag.Uint64("max-failures", 10, "stop after this many failed seeds")
 	repeatCount     = flag.Int("repeat", 1, "run each seed this many times, and report how many replay exactly")
 	isTracing       = flag.Bool("trace-store", false, "write every store call of a failed seed next to its history")

@@ -32,29 +32,41 @@ func waitWhileStalled(ctx context.Context) {
 
 // startStalledCall sometimes runs call until it stalls. The caller then repeats it, and c.resumeCall lets the first one finish.
 func (c *tenantClient) startStalledCall(name string, call func(context.Context, *ledger.DB) error) {
-	if c.random.DrawBool(0.5) {
+	if c.random.DrawBool(0.5) && !c.isScripted {
 		return
 	}
-	stalled, finished := make(chan struct{}), make(chan struct{})
-	stall := &callStall{reportStall: sync.OnceFunc(func() { close(stalled) }), released: make(chan struct{})}
-	stall.remainingFlipCount.Store(int64(c.random.DrawInt(1, maxStalledFlipNumber)))
-	go func() {
-		defer close(finished)
-		mayRepeat, err := c.tryCall(name, func(ctx context.Context, db *ledger.DB) error {
-			return call(context.WithValue(ctx, callStallKey{}, stall), db)
-		})
+	resume := runUntilFlip(c.random.DrawInt(1, maxStalledFlipNumber), func(withStall func(context.Context) context.Context) {
+		mayRepeat, err := c.tryCall(name, func(ctx context.Context, db *ledger.DB) error { return call(withStall(ctx), db) })
 		if err != nil && !mayRepeat && !errors.As(err, new(*table.UniquenessError)) {
 			c.addViolation("stalled %s: %v", name, err)
 		}
+	})
+	if resume != nil {
+		c.resumeCall = func() {
+			resume()
+			c.resumeCall = nil
+			c.countEvent("resumed_call")
+		}
+	}
+}
+
+// runUntilFlip returns when the calls of run that use withStall have reached their commit point number flipNumber.
+// resume waits for the end of run. It is nil if run has ended before that point.
+func runUntilFlip(flipNumber int, run func(withStall func(context.Context) context.Context)) (resume func()) {
+	stalled, finished := make(chan struct{}), make(chan struct{})
+	stall := &callStall{reportStall: sync.OnceFunc(func() { close(stalled) }), released: make(chan struct{})}
+	stall.remainingFlipCount.Store(int64(flipNumber))
+	go func() {
+		defer close(finished)
+		run(func(ctx context.Context) context.Context { return context.WithValue(ctx, callStallKey{}, stall) })
 	}()
 	select {
 	case <-finished:
+		return nil
 	case <-stalled:
-		c.resumeCall = func() {
+		return func() {
 			close(stall.released)
 			<-finished
-			c.resumeCall = nil
-			c.countEvent("resumed_call")
 		}
 	}
 }
