@@ -5,13 +5,9 @@ set -euo pipefail
 cd "$(dirname "$0")/.."
 
 if [[ -z "${LEDGER_TEST_AZURITE:-}" ]]; then
-  if ! command -v npm >/dev/null; then
-    echo "SKIPPED: Azurite requires npm."
-    exit 0
-  fi
   install_directory="$(mktemp -d)"
   trap 'rm -rf "$install_directory"' EXIT
-  npm install --silent --no-audit --no-fund --ignore-scripts --prefix "$install_directory" azurite@3.35.0
+  npm install --loglevel=error --no-audit --no-fund --ignore-scripts --prefix "$install_directory" azurite@3.35.0
   export LEDGER_TEST_AZURITE="$install_directory/node_modules/.bin/azurite-blob"
 fi
 go test -count=1 -run Azurite "$@" ./objectstore/azurestore

@@ -11,7 +11,7 @@ import (
 
 // buildCache is a value of GOCACHE. The empty value selects the user's cache.
 //
-// A mutation adds up to 200 MB to a build cache, and Go keeps those for five days. A run of all
+// A mutation adds up to 200 MB to a build cache, and Go keeps those for five days. A simulation of all
 // mutations therefore gives each one a temporary cache, which has links to the unmutated packages.
 type buildCache string
 

@@ -57,13 +57,13 @@ func runMutated(t *testing.T, cache buildCache, m Mutation, directory string, ar
 
 func TestMutations(t *testing.T) {
 	var cache buildCache
-	if *isMutating || *seedCount > 0 {
+	if *seedCount > 0 {
 		cache = createBuildCache(t)
 	}
 	mutations := slices.Concat(modelMutations, removalMutations, parentMutations, conflictMutations, meshMutations, reuseMutations, ownerMutations, writerMutations, mailboxMutations, replicaMutations, turnMutations, libraryMutations, readMutations, mergeMutations, tableMutations, clockMutations, backupMutations, standbyMutations, storeMutations, idempotencyMutations, watchMutations, feedMutations, leaseMutations, rangeDeletionMutations, simulatedDeletionMutations, expiryMutations)
 	var binaryPaths map[string]string
-	if *isMutating && cache != "" {
-		binaryPaths = buildCombinedTests(t, cache, mutations)
+	if *isMutating {
+		binaryPaths = buildCombinedTests(t, cache, selectMutations(t, mutations))
 	}
 	for _, m := range mutations {
 		t.Run(m.Name, func(t *testing.T) {
@@ -82,6 +82,17 @@ func TestMutations(t *testing.T) {
 			}
 		})
 	}
+}
+
+// selectMutations returns those whose subtests the flag -run selects.
+func selectMutations(t *testing.T, mutations []Mutation) []Mutation {
+	t.Helper()
+	_, pattern, _ := strings.Cut(flag.Lookup("test.run").Value.String(), "/")
+	selector, err := regexp.Compile(pattern)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return slices.DeleteFunc(slices.Clone(mutations), func(m Mutation) bool { return !selector.MatchString(m.Name) })
 }
 
 // buildCombinedTests returns the path of the test binary for each mutation that fits into a CombinedBuild, by name.
@@ -106,8 +117,10 @@ func buildCombinedTests(t *testing.T, cache buildCache, mutations []Mutation) ma
 		return nil
 	}
 	// The parallel builds would each compile the packages that they share.
-	if err := runGo("build", "-overlay", overlay, "./admin", "./table", "./ledgertest"); err != nil {
-		t.Fatal(err)
+	if len(packages) > 1 {
+		if err := runGo("build", "-overlay", overlay, "./admin", "./table", "./ledgertest"); err != nil {
+			t.Fatal(err)
+		}
 	}
 	var builds errgroup.Group
 	builds.SetLimit(runtime.GOMAXPROCS(0))
@@ -136,7 +149,7 @@ func runCombined(t *testing.T, binaryPath string, m Mutation, arguments ...strin
 // If binaryPath is empty, m gets its own build.
 func requireDetection(t *testing.T, cache buildCache, m Mutation, binaryPath string) {
 	t.Helper()
-	arguments := []string{"-test.v", "-test.timeout=2m", fmt.Sprintf("-test.count=%d", *runCount), "-test.run=^" + m.Test + "$"}
+	arguments := []string{"-test.v", fmt.Sprintf("-test.timeout=%dm", 4+*runCount), fmt.Sprintf("-test.count=%d", *runCount), "-test.run=^" + m.Test + "$"}
 	var output string
 	if binaryPath == "" {
 		output = runMutated(t, cache, m, m.Package, arguments...)
@@ -144,9 +157,10 @@ func requireDetection(t *testing.T, cache buildCache, m Mutation, binaryPath str
 		output = runCombined(t, binaryPath, m, arguments...)
 	}
 	passCount, failureCount := strings.Count(output, "--- PASS: "+m.Test+" "), strings.Count(output, "--- FAIL: "+m.Test+" ")
-	if t.Logf("%.1500s", output); passCount > 0 || failureCount == 0 {
+	if passCount > 0 || failureCount == 0 {
 		t.Errorf("%s passed %d times and failed %d times, expected only failures", m.Test, passCount, failureCount)
 	}
+	t.Logf("%.1500s", output)
 }
 
 var failedSeedPattern = regexp.MustCompile(`seed (\d+) failed.*\s+(.*)`)
