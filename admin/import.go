@@ -77,11 +77,10 @@ func ImportRecords(ctx context.Context, store objectstore.Store, input io.ReadSe
 	if err := jobs.CheckID(options.JobID); err != nil {
 		return report, err
 	}
-	job := &importJob{options: options}
-	err = storeio.UseClient(ctx, store, options.DatabaseOptions, func(client *storeio.Client) error {
+	job, exists := &importJob{options: options}, false
+	err = storeio.UseClient(ctx, store, options.DatabaseOptions, func(client *storeio.Client) (err error) {
 		// This also reports an unusable store before a long input is read.
-		exists, err := directory.CheckDatabaseExists(ctx, client)
-		if err != nil {
+		if exists, err = directory.CheckDatabaseExists(ctx, client); err != nil {
 			return err
 		}
 		job.wallTime = client.Settings.GetWallMicros()
@@ -107,7 +106,7 @@ func ImportRecords(ctx context.Context, store objectstore.Store, input io.ReadSe
 		return err
 	})
 	switch {
-	case err != nil || report.IsBulkLoad || report.RecordCount == 0:
+	case err != nil || report.IsBulkLoad || report.RecordCount == 0 && !exists:
 		return report, err
 	case job.hasTables && !job.isSorted:
 		return report, fmt.Errorf("%w; record %d of the input is out of that order", ErrTablesNeedEmptyStore, job.sortedCount+1)
@@ -116,7 +115,8 @@ func ImportRecords(ctx context.Context, store objectstore.Store, input io.ReadSe
 	}
 	spool := &importSpool{}
 	defer spool.sorter.Close()
-	if err := job.fillSpool(ctx, spool); err != nil {
+	// An input without records can still have the gaps of streams.
+	if err := job.fillSpool(ctx, spool); err != nil || report.RecordCount == 0 && len(spool.scope) == 0 {
 		return report, err
 	}
 	db, err := ledger.OpenDatabase(ctx, store, options.DatabaseOptions...)

@@ -40,4 +40,6 @@ A wholly deleted stream keeps one tombstone, and so its name, until it is erased
 | A second import of raw appends joined the stream across an erasure at the source | Every export with a header counts as complete only from its first version, as that of a tenant did. Earlier events in the destination get a marker | The floors of erasures, which a full export lacks |
 | In the export of version 0.4 described above, a returned event vouched for all later positions | If an import has written the first version of a log's stream, a position needs a version of its own event | A flag in new exports, which was added later for the returned event itself |
 
+An independent test found a fourth: a raw import returned early if its input had no record, and so dropped the gap of a wholly expired stream.
+
 The second fix also refuses if the source has only deleted the earlier events, and the third if the position's own event was deleted before a move. `stream_gaps_test.go` has a test of each.

@@ -7,6 +7,7 @@ import (
 	"regexp"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/nuvola-fleet/ledger"
 	"github.com/nuvola-fleet/ledger/admin"
@@ -109,6 +110,28 @@ func TestSecondImportOfRawAppendsReportsErasureAtSource(t *testing.T) {
 			source.requireError(getError(destination.listJobsAfter(lastKey)), nil)
 		})
 	}
+}
+
+func TestImportOfOnlyExpiredAppendsReportsGap(t *testing.T) {
+	runInDatabase(t, func(t *testing.T, source *database) {
+		destination := source.createOtherDatabase()
+		copyJobs := func() (recordCount int64) {
+			var export bytes.Buffer
+			source.requireError(getError(admin.ExportRecords(t.Context(), source.db, &export, admin.ExportOptions{Prefix: "jobs/"})), nil)
+			report, err := admin.ImportRecords(t.Context(), destination.GetStore(), bytes.NewReader(export.Bytes()), admin.ImportOptions{JobID: jobtest.NewID()})
+			source.requireError(err, nil)
+			return report.RecordCount
+		}
+		source.requireError(source.db.DeclareRetention("jobs/", ledger.Retention{MaxAge: time.Hour}), nil)
+		firstKey := source.appendJob()
+		copyJobs()
+		source.appendJob()
+		source.applyRetentionAfter(2 * time.Hour)
+		if recordCount := copyJobs(); recordCount != 0 {
+			t.Fatalf("recordCount=%d, expected only the gap", recordCount)
+		}
+		source.requireError(getError(destination.listJobsAfter(firstKey)), ledger.ErrHistoryUnavailable)
+	})
 }
 
 // Events 0 to 3 expire, and an import returns event 0. Version 0.4 then exports no expiry.
