@@ -25,3 +25,18 @@ correct ones. That is why a running writer is looked for first. Processes of one
 A lone new instance on an idle database has two clocks and no third. It sees the same replies whether it is behind or the store is ahead, so
 no rule can be right in both cases. The earlier clock leaves no lasting damage except early expiry, which its stored report prevents. A report
 whose later time has still not come is ignored, so a clock that is years ahead does not stop retention.
+
+## Clocks that are only slightly wrong
+
+A wall clock within 2 s of the store's bounds counted as correct, and the bounds of one reply are 1 s wide. A writer that was 3 s slow therefore stored no report, and retention expired its commits
+3 s early, in version 0.4 too. For a while the guarantees allowed that. `ComputeExpiryTime` also followed a verdict for the store's clock, so a wrong verdict shortened a record's or a lease's lifetime by the whole offset.
+
+| Option | Verdict |
+| --- | --- |
+| Retention always waits 3 s longer | Not built. A slow first reply widens the bounds without limit, and tests on a directory would wait for nothing |
+| Raise timestamps to the store's lower bound | Not built. A store that is 1 s ahead would break timestamp order |
+| Report every lag behind the upper bound | Not built. On S3 each new process would write a report |
+| **Report the lag beyond an allowance, which retention always subtracts: 2 s if the store's time is an estimate, and 0 if it is exact** | Chosen. Correct clocks cost no request |
+
+`ComputeExpiryTime` now takes the later clock whatever the verdict, so a clock that is ahead lengthens the lifetime. The lag is checked when a transaction begins. A step back by under 3 s
+during one is not reported for that transaction, whose commit can then expire early by the step, less the allowance.

@@ -12,7 +12,7 @@ import (
 // clockCheckInterval is the time between the background checks of an instance whose clocks disagree.
 const clockCheckInterval = time.Minute
 
-// PrepareCommitClock must precede each transaction. While all clocks agree, it does nothing.
+// PrepareCommitClock must precede each transaction. While all clocks are correct, it does nothing.
 // Otherwise it looks for a third source, and stores what other instances and retention need to know.
 // readHeads fetches current heads, which report their wall times to ObserveStoredWallMicros.
 func (c *Clock) PrepareCommitClock(ctx context.Context, names Names, readHeads func(context.Context) error) error {
@@ -21,7 +21,7 @@ func (c *Clock) PrepareCommitClock(ctx context.Context, names Names, readHeads f
 	}
 	first := c.readClocks()
 	if !first.hasDisagreement() {
-		return nil
+		return c.storeClockLags(ctx, names, first)
 	}
 	if c.startClockCheck(names, readHeads); !first.isDecided {
 		select {
@@ -33,7 +33,7 @@ func (c *Clock) PrepareCommitClock(ctx context.Context, names Names, readHeads f
 	if err := c.exchangeClockReports(ctx, names); err != nil {
 		return err
 	}
-	if err := c.storeClockLag(ctx, names); err != nil {
+	if err := c.storeClockLags(ctx, names, c.readClocks()); err != nil {
 		return err
 	}
 	if c.readClocks().source != sourceStore {
@@ -149,12 +149,15 @@ func (c *Clock) exchangeClockReports(ctx context.Context, names Names) error {
 	}
 	var reading clockReading
 	_, err := c.environment.OpenReports(names.GetClockReportsName()).UpdateItems(ctx, func(reports []Report) []Report {
-		stored := Reports{reports: reports}
-		c.adoptVerdict(stored)
+		c.adoptVerdict(Reports{reports: reports})
 		if reading = c.readClocks(); !c.needsClockReport(reading) {
 			return reports
 		}
-		return stored.addReport(reading, c.getClockID())
+		added := newReport(c.getClockID(), reading.getWallOffset(), reading.getEarlierTime())
+		added.isWallClockCorrect = reading.isDecided
+		return addReport(reports, added, func(report Report) bool {
+			return report.matchesSample(reading.clockSample) && report.isWallClockCorrect == reading.isDecided
+		})
 	})
 	if err == nil {
 		c.recordClockReport(reading)

@@ -78,8 +78,8 @@ func (c *Clock) GetFleetClock() *Fleet { return &c.fleet }
 
 // sampleLocalClocks uses the wall time as the bounds of a store that reports no time.
 func (c *Clock) sampleLocalClocks() (sample clockSample, hasStoreTime bool) {
-	sample = clockSample{wallTime: c.getLocalTime().Round(0), uptime: c.environment.GetUptime()}
-	if sample.bounds, hasStoreTime = objectstore.GetTimeBounds(c.environment.Store); !hasStoreTime {
+	sample.bounds, hasStoreTime = objectstore.GetTimeBounds(c.environment.Store) // First, so that a store with the machine's clock is not ahead.
+	if sample.wallTime, sample.uptime = c.getLocalTime().Round(0), c.environment.GetUptime(); !hasStoreTime {
 		sample.bounds = newExactBounds(sample.wallTime)
 	}
 	return sample, hasStoreTime
@@ -141,11 +141,8 @@ func (c *Clock) GetConfirmedTime() (confirmedTime time.Time, isKnown bool) {
 	return sample.getEarlierTime(), isKnown
 }
 
-// GetLatestTime returns a time that neither the wall clock nor the store's clock can lower alone.
+// GetLatestTime returns a time that neither the wall clock nor the store's clock can lower alone. It ignores the arbiter, whose verdict can be wrong.
 func (c *Clock) GetLatestTime() time.Time {
-	reading := c.readClocks()
-	if reading.isDecided && reading.source == sourceStore {
-		return reading.bounds.Latest
-	}
-	return getLaterTime(reading.wallTime, reading.bounds.Latest)
+	sample, _ := c.sampleClocks()
+	return sample.getLatestTime()
 }

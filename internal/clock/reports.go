@@ -34,16 +34,16 @@ func (r Report) matchesSample(sample clockSample) bool {
 	return (r.offset-sample.getWallOffset()).Abs() <= clockTolerance && !now.Before(r.start) && now.Before(r.end)
 }
 
-// outlastsSample reports whether r matches sample, and does so for another half of clockReportLifetime.
-func (r Report) outlastsSample(sample clockSample) bool {
-	return r.matchesSample(sample) && r.end.Sub(sample.getEarlierTime()) > clockReportLifetime/2
+// newReport returns a report that begins shortly before now.
+func newReport(clockID uint64, offset time.Duration, now time.Time) Report {
+	return Report{clockID: clockID, offset: offset, start: now.Add(-clockTolerance), end: now.Add(clockReportLifetime)}
 }
 
 // Reports is a list of stored reports.
 type Reports struct {
 	reports []Report
-	// laterTime is the later of the reader's two clocks.
-	laterTime time.Time
+	// sample has the clocks of the reader.
+	sample clockSample
 }
 
 // Names has the names of a database's reports.
@@ -60,12 +60,12 @@ type ReportList interface {
 }
 
 // AdjustCutoff returns the highest timestamp up to which every commit was made by the real time cutoff. That is
-// below cutoff if an undecided instance may have taken timestamps from a clock that was behind.
+// below cutoff if an instance may have taken timestamps from a clock that was behind.
 func (r Reports) AdjustCutoff(cutoff time.Time) time.Time {
-	cutoffs := []time.Time{cutoff}
+	cutoffs := []time.Time{cutoff.Add(-r.sample.getLagAllowance())}
 	for _, report := range r.reports {
 		// If the time of the reporter's later clock has still not come, that clock was the wrong one.
-		isRefuted := r.laterTime.Before(report.start.Add(report.offset.Abs()))
+		isRefuted := r.sample.getLatestTime().Before(report.start.Add(report.offset.Abs()))
 		if lagging := cutoff.Add(-report.offset.Abs()).Add(-clockTolerance); !report.isWallClockCorrect && !isRefuted && lagging.Before(report.end) {
 			cutoffs = append(cutoffs, getLaterTime(lagging, report.start))
 		}
@@ -80,18 +80,19 @@ func (r Reports) supportsWallClock(sample clockSample, clockID uint64) bool {
 	})
 }
 
-// addReport returns the reports with one for reading, unless one already lasts for half of clockReportLifetime.
-func (r Reports) addReport(reading clockReading, clockID uint64) (reports []Report) {
-	now := reading.getEarlierTime()
-	added := Report{clockID, reading.getWallOffset(), now.Add(-clockTolerance), now.Add(clockReportLifetime), reading.isDecided}
-	for _, report := range r.reports {
+// addReport returns stored with added, which extends the reports that isEquivalent accepts. It
+// returns stored itself if one of those already lasts for half of clockReportLifetime.
+func addReport(stored []Report, added Report, isEquivalent func(Report) bool) (reports []Report) {
+	for _, report := range stored {
 		switch {
-		case !report.matchesSample(reading.clockSample) || report.isWallClockCorrect != added.isWallClockCorrect:
+		case !isEquivalent(report):
 			reports = append(reports, report)
-		case report.outlastsSample(reading.clockSample):
-			return r.reports
+		case added.end.Sub(report.end) < clockReportLifetime/2:
+			return stored
+		case report.offset.Abs() > added.offset.Abs() && !added.isWallClockCorrect:
+			added.start, added.offset = getEarlierTime(added.start, report.start), report.offset
 		default:
-			added.start = report.start
+			added.start = getEarlierTime(added.start, report.start)
 		}
 	}
 	return append(reports[max(len(reports)+1-maxClockReportCount, 0):], added)

@@ -48,7 +48,16 @@ var clockMutations = []Mutation{
 		{"internal/clock/reports.go", `return slices.MinFunc(cutoffs, time.Time.Compare)`, `return cutoffs[0]`},
 	}},
 	{"clock-verdict-permits-early-expiry", scenarios, "TestWrongVerdictForEarlierClockExpiresNothingEarly", []Edit{
-		{"internal/clock/lags.go", `reading.source != earlier {`, `reading.source != earlier || true {`},
+		{"internal/clock/lags.go", `if lag <= reading.getLagAllowance() {`, `if true {`},
+	}},
+	{"clock-small-lag-is-not-reported", scenarios, "TestSlightlySlowClockExpiresNothingEarly", []Edit{
+		{"internal/clock/check.go", `return c.storeClockLags(ctx, names, first)`, `return nil`},
+	}},
+	{"clock-retention-ignores-unreported-lag", scenarios, "TestSlightlySlowClockExpiresNothingEarly", []Edit{
+		{"internal/clock/reports.go", `cutoff.Add(-r.sample.getLagAllowance())`, `cutoff`},
+	}},
+	{"expiry-time-follows-verdict", scenarios, "TestWrongVerdictForEarlierClockExpiresNothingEarly", []Edit{
+		{"internal/clock/clock.go", `return sample.getLatestTime()`, `return sample.getTime(c.readClocks().source)`},
 	}},
 	{"clock-ignores-max-offset", scenarios, "TestFeedsAndAsOfHaveOneClaimAtClockOffset", []Edit{
 		{"internal/clock/order.go", `c.maxOffsetVersion.RaiseValue(version)`, `_ = version`},

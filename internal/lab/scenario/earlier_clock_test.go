@@ -2,10 +2,12 @@ package scenario_test
 
 import (
 	"context"
+	"fmt"
 	"testing"
 	"time"
 
 	"github.com/nuvola-fleet/ledger"
+	"github.com/nuvola-fleet/ledger/table"
 )
 
 // Each third source can select the earlier clock although that is the wrong one.
@@ -44,9 +46,41 @@ func TestWrongVerdictForEarlierClockExpiresNothingEarly(t *testing.T) {
 				writer := openWriter(c)
 				lag := time.Since(writer.commitValues("a=1").Timestamp.GetTime())
 				requireEqual(c.t, "lag of the timestamp", lag.Round(time.Minute), -offset)
+				if writer.offsets.Load().wall == 0 {
+					requireEqual(c.t, "computed lifetime", time.Until(table.ComputeExpiryTime(writer.DB, maxAge)), maxAge)
+				}
 				requireNoError(c.t, writer.Close(c.t.Context()))
 				time.Sleep(maxAge - 5*time.Second)
 				expirer := c.openClockedInstance(3, clockOffsets{})
+				requireNoError(c.t, expirer.DeclareRetention("a", ledger.Retention{MaxAge: maxAge}))
+				for _, expected := range []string{"a=1", "a=" + absent} {
+					requireNoError(c.t, expirer.ApplyRetention(c.t.Context()))
+					expirer.requireValues(expected)
+					time.Sleep(20 * time.Second)
+				}
+			})
+		})
+	}
+}
+
+// These writers' clocks agree with the store's, or the writer uses the lower bound of the store's time.
+func TestSlightlySlowClockExpiresNothingEarly(t *testing.T) {
+	const maxAge = time.Minute
+	for _, offsets := range []clockOffsets{
+		{wall: -100 * time.Millisecond}, {wall: -2 * time.Second},
+		{wall: -time.Second, uncertainty: time.Second}, {wall: -3 * time.Second, uncertainty: time.Second},
+		{wall: -8 * time.Second, uncertainty: 7 * time.Second}, {wall: time.Hour, uncertainty: 5 * time.Second},
+	} {
+		t.Run(fmt.Sprintf("%+v", offsets), func(t *testing.T) {
+			runScenario(t, threePartitions, func(c *cluster) {
+				requireNoError(c.t, c.operator.Close(c.t.Context()))
+				time.Sleep(time.Hour)
+				writer := c.openClockedInstance(1, offsets)
+				startedAt := time.Now()
+				writer.commitValues("a=1")
+				requireNoError(c.t, writer.Close(c.t.Context()))
+				expirer := c.openClockedInstance(2, clockOffsets{uncertainty: min(offsets.uncertainty, time.Millisecond)})
+				time.Sleep(time.Until(startedAt.Add(maxAge - time.Millisecond)))
 				requireNoError(c.t, expirer.DeclareRetention("a", ledger.Retention{MaxAge: maxAge}))
 				for _, expected := range []string{"a=1", "a=" + absent} {
 					requireNoError(c.t, expirer.ApplyRetention(c.t.Context()))
