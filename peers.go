@@ -3,6 +3,7 @@ package ledger
 import (
 	"errors"
 	"net"
+	"time"
 
 	"github.com/nuvola-fleet/ledger/internal/base/config"
 	"github.com/nuvola-fleet/ledger/internal/delivery/peer/tlsnet"
@@ -28,3 +29,12 @@ func WithPeers(listener net.Listener, advertisedAddress string) Option {
 // WithoutPeerWork makes an instance in peer mode a client of the others: it sends them its reads and writes, but never owns
 // a partition or holds a replica. It suits jobs and processes with little CPU time. Without [WithPeers] it has no effect.
 func WithoutPeerWork() Option { return func(c *config.Config) { c.IsPeerClient = true } }
+
+// WithReadLeases lets the members of a fleet answer reads of the current state from memory, without a store request.
+// duration is from 50 ms to 5 s, and 250 ms suits S3. The default, 0, disables leases. Without [WithPeers] it has no effect.
+//
+// Such a read can be stale if the clocks of two members both fail to count a pause. Commits never rely on a lease.
+// A member that fails, or a write of a store-only instance, delays the writes of a partition by up to 1.1 times duration.
+func WithReadLeases(duration time.Duration) Option {
+	return func(c *config.Config) { c.ReadLeaseDuration = duration }
+}

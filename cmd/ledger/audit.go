@@ -31,6 +31,7 @@ The exit status is 1 if there is a violation; the record is then saved.`,
 	command.Flags().DurationVar(&options.Duration, "duration", time.Minute, "how long to run the load and the faults")
 	command.Flags().Uint64Var(&options.Seed, "seed", 1, "seed of the requests and the faults")
 	command.Flags().BoolVar(&options.UsesPeers, "peers", false, "run two thirds of the processes in peer mode")
+	command.Flags().BoolVar(&options.UsesReadLeases, "read-leases", false, "with --peers, answer strong reads from memory under read leases")
 	command.Flags().BoolVar(&options.HasHotGroup, "hot", false, "add contended keys and waits, and lower the thresholds for replicas and splits")
 	command.Flags().BoolVar(&options.CutsAllPeers, "cut-peers", false, "with --peers, cut all peer traffic for about half of the time")
 	command.AddCommand(&cobra.Command{
@@ -48,6 +49,9 @@ func runAudit(command *cobra.Command, options audit.Options) error {
 	}
 	if options.CutsAllPeers && !options.UsesPeers {
 		return newUsageError("--cut-peers requires --peers")
+	}
+	if options.UsesReadLeases && !options.UsesPeers {
+		return newUsageError("--read-leases requires --peers")
 	}
 	binaryPath, err := os.Executable()
 	if err != nil {

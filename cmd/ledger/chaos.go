@@ -44,6 +44,9 @@ The exit status is 1 if there is a violation; the history is then saved.`,
 			if options.Fleet, err = workload.ParseFleet(fleetName); err != nil {
 				return newUsageError("--%v", err)
 			}
+			if options.UsesReadLeases && options.Fleet == workload.FleetStoreOnly {
+				return newUsageError("--read-leases requires --fleet mixed or --fleet peers")
+			}
 			if options.StoreURL = getStoreURL(command); options.StoreURL != "" {
 				if _, err := openStore(command); err != nil {
 					return err
@@ -71,6 +74,7 @@ The exit status is 1 if there is a violation; the history is then saved.`,
 	command.Flags().DurationVar(&options.Duration, "duration", time.Minute, "how long to run the load and the faults")
 	command.Flags().Uint64Var(&options.Seed, "seed", 1, "seed of the workload, the settings and the faults")
 	command.Flags().StringVar(&fleetName, "fleet", string(workload.FleetStoreOnly), "store-only, mixed or peers")
+	command.Flags().BoolVar(&options.UsesReadLeases, "read-leases", false, "answer the strong reads of peers from memory under read leases")
 	command.Flags().BoolVar(&printsJSON, "json", false, "print the result as one JSON object")
 	command.AddCommand(&cobra.Command{
 		Use:    "instance",

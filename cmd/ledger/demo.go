@@ -27,22 +27,27 @@ Each acknowledged one is present whole and once, no other is present in part, an
 `
 
 func newDemoCommand() *cobra.Command {
-	var usesPeers bool
+	var usesPeers, usesReadLeases bool
 	command := &cobra.Command{
 		Use:   "demo",
 		Short: "Run the main workload on a local cluster, kill an instance mid-commit, and check the result",
 		Args:  requireOperands(),
-		RunE:  func(command *cobra.Command, _ []string) error { return runDemo(command, usesPeers) },
+		RunE:  func(command *cobra.Command, _ []string) error { return runDemo(command, usesPeers, usesReadLeases) },
 	}
 	command.Flags().BoolVar(&usesPeers, "peers", false, "run the instances in peer mode, on loopback")
+	command.Flags().BoolVar(&usesReadLeases, "read-leases", false, "with --peers, answer strong reads from memory under read leases")
 	return command
 }
 
-func runDemo(command *cobra.Command, usesPeers bool) error {
+func runDemo(command *cobra.Command, usesPeers, usesReadLeases bool) error {
 	if getStoreURL(command) != "" {
 		return newUsageError("the demo starts its own store; to measure another one, use: ledger bench fleet --store URL")
 	}
+	if usesReadLeases && !usesPeers {
+		return newUsageError("--read-leases requires --peers")
+	}
 	options := bench.NewOptions()
+	options.UsesReadLeases = usesReadLeases
 	options.Workload, options.Scale, options.InstanceCount = "fleet", 0.005, 4
 	options.WarmUp, options.Duration, options.KillCommitAt = 6*time.Second, 10*time.Second, 4500*time.Millisecond
 	output := command.OutOrStdout()

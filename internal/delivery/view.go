@@ -21,7 +21,9 @@ type View struct {
 	// sequence, which was at RequestedAt.
 	Sequence    uint64
 	RequestedAt time.Time
-	MemorySize  int
+	// LeasedSequence replaces Sequence in a view from a read lease, which was current only in the keys that HasIntentsIn accepts.
+	LeasedSequence uint64
+	MemorySize     int
 	// IsCongested means that the store was overloaded with the head when its GET ended.
 	IsCongested bool
 	// HasTurns means that closures are taking turns at the owner on the first key of a partial view's extent.
@@ -32,6 +34,9 @@ type View struct {
 func NewView(h *head.Head, eTag objectstore.ETag, memorySize int) *View {
 	return &View{Contents: &h.Contents, Head: h, ETag: eTag, MemorySize: memorySize}
 }
+
+// GetReadSequence returns a point in the instance's sequence after which the keys that can be read from v were current.
+func (v *View) GetReadSequence() uint64 { return max(v.Sequence, v.LeasedSequence) }
 
 // IsPartial reports whether v has Partial instead of Head.
 func (v *View) IsPartial() bool { return v.Partial != nil }
@@ -68,6 +73,8 @@ type Freshness struct {
 	Sequence uint64
 	// MaxAge, if set, excludes GETs that were sent longer ago.
 	MaxAge time.Duration
+	// AcceptsLease lets a read lease satisfy Sequence. Only the reads of an application set it.
+	AcceptsLease bool
 	// NeedsOwner excludes replicas, whose last revision may be older than the owner's.
 	NeedsOwner bool
 	// OwnerMaxAge, if set, also accepts the last revision that the head's owner knows, if a store request has confirmed it

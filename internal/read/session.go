@@ -211,6 +211,7 @@ func (s *Session) loadView(ctx context.Context, extent head.Extent, freshness pa
 		extent.Count = 0
 	}
 	if s.snapshot != nil {
+		freshness.AcceptsLease = false // A lease does not show the clock of its head.
 		return s.loadSnapshotView(ctx, extent, freshness)
 	}
 	return s.reader.loadExtent(ctx, extent, freshness)
@@ -279,6 +280,7 @@ func (s *Session) usePinAt(ctx context.Context, getExtent func() head.Extent, re
 		}
 		s.mutex.Lock()
 		p.isRetired, s.freshness.Sequence, s.freshness.OwnerMaxAge = true, max(s.freshness.Sequence, sequence), 0
+		s.freshness.AcceptsLease = false // The same revision may still be current for the keys.
 		s.mutex.Unlock()
 	}
 }

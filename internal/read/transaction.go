@@ -28,12 +28,15 @@ type Options struct {
 	// CountEntries, if set, returns how many entries GetPage probably reads for limit.
 	CountEntries func(limit int) int
 
+	// AcceptsLease is set in the reads of an application.
+	AcceptsLease bool
 	// Freshness, if set, accepts the GETs that were sent since a wait's previous run.
 	Freshness partition.Freshness
 }
 
-// BuildOptions applies options to the zero value.
+// BuildOptions returns the Options of an application's read.
 func BuildOptions[Option ~func(*Options)](options []Option) (combined Options) {
+	combined.AcceptsLease = true
 	for _, option := range options {
 		option(&combined)
 	}
@@ -51,7 +54,10 @@ func (r Reader) getFreshness(options Options) partition.Freshness {
 	if options.MaxStaleness > 0 {
 		return partition.Freshness{MaxAge: min(options.MaxStaleness, r.Settings.ReclaimDelay)} // An erasure waits that long for cached versions to age.
 	}
-	return cmp.Or(options.Freshness, r.Partitions.RequireFresh())
+	freshness := cmp.Or(options.Freshness, r.Partitions.RequireFresh())
+	// Version 0.4 compatibility: its members cannot decode a query that accepts a lease.
+	freshness.AcceptsLease = options.AcceptsLease && r.Settings.ReadLeaseDuration != 0 && !r.isStandby() && !r.Partitions.Directory.Format.IsUpgradePending()
+	return freshness
 }
 
 func (r Reader) newReadOnlySession(freshness partition.Freshness, options Options) *Session {

@@ -32,7 +32,7 @@ func (p *pin) findValidFrom() uint64 {
 func (s *Session) hasReadOnlyEarlierVersions() bool {
 	sequence := uint64(math.MaxUint64)
 	for _, p := range s.pins {
-		sequence = min(sequence, p.view.Sequence)
+		sequence = min(sequence, p.view.GetReadSequence())
 	}
 	return !slices.ContainsFunc(s.pins, func(p *pin) bool {
 		revision, found := s.reader.Partitions.FindRevisionBefore(p.view.Keys, sequence)

@@ -75,7 +75,7 @@ func (p *pin) isBusy() bool {
 // anchor's GET: its reads saw no commit after that, and all others ended before.
 func (s *Session) canAnchor(anchor *pin) bool {
 	return !anchor.hasObservedRead() && !slices.ContainsFunc(s.pins, func(p *pin) bool {
-		return p != anchor && p.settledAt > anchor.view.Sequence
+		return p != anchor && p.settledAt > anchor.view.GetReadSequence()
 	})
 }
 
@@ -139,6 +139,7 @@ func (s *Session) planSecondPass() ([]*pin, partition.Freshness) {
 }
 
 func (s *Session) requireAfterReads() (freshness partition.Freshness) {
+	freshness.AcceptsLease = s.freshness.AcceptsLease
 	for _, p := range s.pins {
 		freshness.Sequence = max(freshness.Sequence, p.settledAt)
 	}

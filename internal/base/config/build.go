@@ -22,6 +22,8 @@ func BuildConfig[Option ~func(*Config)](options []Option) (*Config, error) {
 		return nil, fmt.Errorf("%w: cache size %d is negative", failure.ErrInvalidArgument, c.CacheSize)
 	case c.OperationTimeout <= 0 || c.PollInterval <= 0:
 		return nil, fmt.Errorf("%w: operation timeout %v and poll interval %v must be positive", failure.ErrInvalidArgument, c.OperationTimeout, c.PollInterval)
+	case c.ReadLeaseDuration != 0 && (c.ReadLeaseDuration < MinReadLeaseDuration || c.ReadLeaseDuration > MaxReadLeaseDuration):
+		return nil, fmt.Errorf("%w: read lease duration %v is neither 0 nor from %v to %v", failure.ErrInvalidArgument, c.ReadLeaseDuration, MinReadLeaseDuration, MaxReadLeaseDuration)
 	case c.Logger == nil || c.MeterProvider == nil || c.TracerProvider == nil:
 		return nil, fmt.Errorf("%w: the logger, meter provider and tracer provider must not be nil", failure.ErrInvalidArgument)
 	}

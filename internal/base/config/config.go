@@ -1,6 +1,6 @@
 // Package config holds the settings of one instance. Applications set some of
 // them through the options of package ledger; tests and benchmarks set the rest.
-// No setting affects safety.
+// No setting affects safety, except that read leases rely on GetElapsedTime.
 package config
 
 import (
@@ -34,12 +34,21 @@ var ErrNoCommitReply = errors.New("injected fault: no reply to the commit")
 // take about a second, and would otherwise each send a Hold, or be repeated because the watermark has passed them.
 const MailboxTimeoutFactor = 4
 
+// Bounds of ReadLeaseDuration, and the value that the command line uses.
+const (
+	MinReadLeaseDuration         = 50 * time.Millisecond
+	MaxReadLeaseDuration         = 5 * time.Second
+	RecommendedReadLeaseDuration = 250 * time.Millisecond
+)
+
 // Config is the complete configuration of an instance.
 type Config struct {
 	// GetWallTime is the wall clock. Timeouts use the monotonic clock of package time.
 	GetWallTime func() time.Time
 	// ClockID identifies the clock behind GetWallTime. 0 stands for that of the machine.
 	ClockID uint64
+	// GetElapsedTime returns the time since a result of time.Now, including any suspension of the machine.
+	GetElapsedTime func(since time.Time) time.Duration
 	// GetRandom is the source of IDs and jitter. It is safe for concurrent use.
 	GetRandom func() uint64
 	// MeasureLag sleeps for interval, and returns how much longer the goroutine waited for a CPU.
@@ -65,6 +74,11 @@ type Config struct {
 	Peers transport.Transport
 	// IsPeerClient means that the instance calls its peers, but serves no head and no replica.
 	IsPeerClient bool
+	// ReadLeaseDuration enables read leases, with which a strong read needs no store request. It is 0 by default, because they rely on
+	// clocks, and a failed member then delays writes. Set it where the latency of reads matters more. See journal/read-leases.md.
+	ReadLeaseDuration time.Duration
+	// MinLeasedReadCount is the count of recent strong reads from which a head gets a lease.
+	MinLeasedReadCount int
 	// OptionError is set by an option whose arguments are invalid.
 	OptionError error
 
@@ -161,6 +175,7 @@ type Config struct {
 func NewConfig() *Config {
 	return &Config{
 		GetWallTime:    time.Now,
+		GetElapsedTime: getElapsedTime,
 		GetRandom:      rand.Uint64,
 		MeasureLag:     background.MeasureSchedulingDelay,
 		GetCPUTime:     background.GetCPUTime,
@@ -174,6 +189,7 @@ func NewConfig() *Config {
 		CacheSize:          48 << 20,
 		MinFeedBatchSize:   4 << 20,
 		OperationTimeout:   30 * time.Second,
+		MinLeasedReadCount: 10,
 		PollInterval:       250 * time.Millisecond,
 		MaxSchedulingDelay: 8 * time.Millisecond,
 
@@ -215,6 +231,12 @@ func NewConfig() *Config {
 		MaxOutboxAge:     5 * time.Second,
 		GroupRate:        80,
 	}
+}
+
+// getElapsedTime uses the wall clock too, because the monotonic clock stops while the machine is suspended.
+func getElapsedTime(since time.Time) time.Duration {
+	now := time.Now()
+	return max(now.Sub(since), now.Round(0).Sub(since.Round(0)))
 }
 
 // GetWallMicros returns the wall clock in microseconds since the Unix epoch, at least 1.

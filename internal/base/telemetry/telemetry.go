@@ -94,6 +94,14 @@ const (
 	ReplicaOwnerBypassed
 	ReplicaNodePrefetched
 	ReplicaSlicesChanged
+	ReadLeaseUsed
+	ReadLeaseWaited
+	ReadLeaseMissed
+	ReadLeaseAcquired
+	ReadLeaseInvalidated
+	ReadLeaseUnacknowledged
+	ReadLeaseReleased
+	ReadLeaseRevoked
 	PeerCallSucceeded
 	PeerCallFailed
 	PeerCallUnavailable
@@ -136,6 +144,8 @@ var counterNames = [counterCount]string{
 	OwnerMerge: "owner:merge", OwnerSplit: "owner:split", OwnerMailboxCall: "owner:mailbox_call",
 	ReplicaRead: "replica:read", ReplicaRevisionRead: "replica:revision_read", ReplicaNotified: "replica:notified", ReplicaValidated: "replica:validated", ReplicaHedged: "replica:hedged",
 	ReplicaOwnerBypassed: "replica:owner_bypassed", ReplicaNodePrefetched: "replica:node_prefetched", ReplicaSlicesChanged: "replica:slices_changed",
+	ReadLeaseUsed: "read_lease:used", ReadLeaseWaited: "read_lease:waited", ReadLeaseMissed: "read_lease:missed", ReadLeaseAcquired: "read_lease:acquired",
+	ReadLeaseInvalidated: "read_lease:invalidated", ReadLeaseUnacknowledged: "read_lease:unacknowledged", ReadLeaseReleased: "read_lease:released", ReadLeaseRevoked: "read_lease:revoked",
 	PeerCallSucceeded: "peer.calls:succeeded", PeerCallFailed: "peer.calls:failed",
 	PeerCallUnavailable: "peer.calls:unavailable", PeerCallOverloaded: "peer.calls:overloaded",
 	PeerPinged: "peer.health:pinged", PeerUnreachable: "peer.health:unreachable", PeerResigned: "peer.health:resigned", PeerCPULimited: "peer.health:starved",
@@ -159,6 +169,7 @@ var metricMetadata = map[string]struct{ unit, description string }{
 	"maintenance":    {"{event}", "Flushes, splits, merges and reclaimed objects."},
 	"combining":      {"{event}", "Outbox requests and changes of the combiner role."},
 	"owner":          {"{event}", "Work done for peers, and reads that no owner answered."},
+	"read_lease":     {"{event}", "Reads under read leases, their invalidations, and their ends."},
 	"replica":        {"{event}", "Work of read replicas, hedged reads, and changes of slices."},
 	"peer.calls":     {"{call}", "Calls to owners, by outcome."},
 	"peer.health":    {"{event}", "Pings, probes of the store, peers found unreachable, and work given up or moved."},

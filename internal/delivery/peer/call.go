@@ -13,6 +13,7 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/base/transport"
 	"github.com/nuvola-fleet/ledger/internal/delivery/mailbox"
 	"github.com/nuvola-fleet/ledger/internal/delivery/peer/mesh"
+	"github.com/nuvola-fleet/ledger/internal/delivery/peer/readlease"
 	"github.com/nuvola-fleet/ledger/internal/delivery/turn"
 	"github.com/nuvola-fleet/ledger/internal/format/codec"
 	"github.com/nuvola-fleet/ledger/internal/overload"
@@ -33,7 +34,8 @@ const relayedMethodFlag mesh.Method = 128
 // Endpoint sends and receives the calls of one instance. All parts of a Service share it.
 type Endpoint struct {
 	instance.Services
-	Mesh *mesh.Mesh
+	Mesh   *mesh.Mesh
+	Leases *readlease.Service
 
 	store     *storeio.Client
 	host      Host

@@ -6,6 +6,8 @@ import (
 
 	"github.com/nuvola-fleet/ledger/internal/base/failure"
 	"github.com/nuvola-fleet/ledger/internal/base/telemetry"
+	"github.com/nuvola-fleet/ledger/internal/delivery"
+	"github.com/nuvola-fleet/ledger/internal/delivery/peer/readlease"
 	"github.com/nuvola-fleet/ledger/internal/delivery/peer/slicing"
 	"github.com/nuvola-fleet/ledger/internal/format/codec"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
@@ -36,6 +38,8 @@ type sliceQuery struct {
 	// knownMap is the follower's. Without hasSlices, it has only its version.
 	knownMap  slicing.Map
 	hasSlices bool
+	// subLease may be nil.
+	subLease *subLeaseQuery
 }
 
 func encodeSliceQuery(q *sliceQuery) []byte {
@@ -49,15 +53,21 @@ func encodeSliceQuery(q *sliceQuery) []byte {
 	e.PutUint(q.baseRevision)
 	slicing.PutLoad(e, q.load)
 	slicing.PutMap(e, q.knownMap)
-	e.PutBool(q.hasSlices)
+	if e.PutBool(q.hasSlices); q.subLease != nil {
+		putSubLeaseQuery(e, q.subLease)
+	}
 	return e.Bytes
 }
 
 func getSliceQuery(d *codec.Decoder) sliceQuery {
-	return sliceQuery{
+	query := sliceQuery{
 		sliceID: sliceID{d.GetString(), getKeys(d)}, unit: d.GetUint(), revision: d.GetUint(), isStrong: d.GetBool(), maxAge: time.Duration(d.GetInt()),
 		baseRevision: d.GetUint(), load: slicing.GetLoad(d), knownMap: slicing.GetMap(d), hasSlices: d.GetBool(),
 	}
+	if d.GetRemainingSize() > 0 {
+		query.subLease = getSubLeaseQuery(d)
+	}
+	return query
 }
 
 // serveSlice sends a follower the changes of its slice.
@@ -92,11 +102,19 @@ func (p *Publisher) serveSlice(ctx context.Context, d *codec.Decoder, e *codec.E
 	e.PutBool(base != nil)
 	intents := head.PutSlice(e, &view.Slice, base, query.bounds)
 	codec.PutList(e, p.encoder.listFinalStatuses(view, intents), head.PutStatus)
-	putReplacedNodes(e, &view.Slice, base)
+	if putReplacedNodes(e, &view.Slice, base); query.subLease != nil {
+		readlease.PutGrant(e, query.subLease.grant)
+	}
 	return nil
 }
 
 func (p *Publisher) loadFollowedView(ctx context.Context, query *sliceQuery) (*servedView, error) {
+	if q := query.subLease; q != nil {
+		var leased *delivery.View
+		if leased, q.grant = p.Leases.GrantSubLease(ctx, query.start, query.bounds, q.member, q.minRevision, q.clockCheck); leased != nil {
+			return p.revisions.retainStoredView(leased), nil
+		}
+	}
 	if query.revision != 0 {
 		served := p.revisions.findRevision(revisionKey{sliceID{start: query.start}, query.revision})
 		if served == nil {

@@ -12,6 +12,7 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/base/background"
 	"github.com/nuvola-fleet/ledger/internal/base/telemetry"
 	"github.com/nuvola-fleet/ledger/internal/delivery"
+	"github.com/nuvola-fleet/ledger/internal/delivery/peer/readlease"
 	"github.com/nuvola-fleet/ledger/internal/delivery/peer/slicing"
 	"github.com/nuvola-fleet/ledger/internal/format/codec"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
@@ -40,6 +41,9 @@ type follower struct {
 	load      slicing.Load
 	// ownerMapVersion is the version of the slicing.Map in the owner's last reply.
 	ownerMapVersion atomic.Uint64
+	subLease        readlease.SubLease
+	// renewals shares the requests for subLease, by the revision that they wait for.
+	renewals background.SharedCalls[uint64, struct{}]
 }
 
 func (s *replicaServer) getFollower(id sliceID) *follower {
@@ -221,6 +225,9 @@ func (f *follower) requestSlice(ctx context.Context, query sliceQuery) (*servedV
 	view.servedRevision = &servedRevision{slice, messageSize + slice.GetMemorySize()}
 	view.finalStatuses = codec.GetList(d, head.GetStatus)
 	replaced := getReplacedNodes(d)
+	if query.subLease != nil {
+		query.subLease.grant = readlease.GetGrant(d)
+	}
 	if err := d.FinishDecoding(); err != nil {
 		return nil, errors.Join(ErrNoOwner, err)
 	}

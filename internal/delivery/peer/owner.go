@@ -53,7 +53,10 @@ func (o *Owner) serveOwnerRead(ctx context.Context, d *codec.Decoder, e *codec.E
 	if query.suitsReplica() {
 		o.sliceMaps.recordLoad(&view.Slice, query.getLoad())
 	}
-	if o.sliceMaps.putLaterMap(e, query.start, knownVersion); isViewTooLarge(&view.Contents, &query.extent) {
+	if o.sliceMaps.putLaterMap(e, query.start, knownVersion); query.hasClockCheck() {
+		e.PutBool(view.leasedKeys != nil)
+	}
+	if isViewTooLarge(&view.Contents, &query.extent) {
 		return nil
 	}
 	return o.encoder.encodeOwnedView(markRead(ctx), e, view, &query.extent)
@@ -64,6 +67,9 @@ func (o *Owner) loadOwnedView(ctx context.Context, query *headQuery) (*servedVie
 	if query.isRead() {
 		ctx = markRead(ctx)
 		o.Mesh.RecordRead(HashHead(query.start), HashHead(query.start))
+	}
+	if view := o.findLeasedView(ctx, query); view != nil {
+		return view, nil
 	}
 	view, err := o.host.ConfirmStoredView(ctx, query.start, o.getFreshness(query), func(cached *delivery.View) {
 		if len(o.sliceMaps.GetSliceMap(query.start).Slices) == 0 {

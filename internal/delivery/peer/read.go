@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/nuvola-fleet/ledger/internal/delivery"
+	"github.com/nuvola-fleet/ledger/internal/delivery/peer/readlease"
 	"github.com/nuvola-fleet/ledger/internal/delivery/peer/slicing"
 	"github.com/nuvola-fleet/ledger/internal/format/codec"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
@@ -31,10 +32,21 @@ type headQuery struct {
 	isStrong bool
 	maxAge   time.Duration
 	extent   head.Extent
-	// needsOwner is not sent.
-	needsOwner bool
-	isForWait  bool
+	// needsOwner and acceptsLease are not sent.
+	needsOwner, acceptsLease bool
+	isForWait                bool
+	// With a clockCheck, the reply tells whether it is from a lease.
+	clockCheck readlease.ClockCheck
 }
+
+// Values of the byte that follows the map version in a query.
+const (
+	purposeRead byte = iota
+	purposeWait
+	purposeLeasedRead
+)
+
+func (q *headQuery) hasClockCheck() bool { return q.clockCheck.Member != 0 }
 
 func putHeadQuery(e *codec.Encoder, query *headQuery) {
 	e.PutString(query.start)
@@ -44,13 +56,35 @@ func putHeadQuery(e *codec.Encoder, query *headQuery) {
 }
 
 func getHeadQuery(d *codec.Decoder) headQuery {
-	return headQuery{d.GetString(), d.GetBool(), time.Duration(d.GetInt()), getExtent(d), false, false}
+	return headQuery{start: d.GetString(), isStrong: d.GetBool(), maxAge: time.Duration(d.GetInt()), extent: getExtent(d)}
 }
 
-// getSlicedQuery reads what sendQuery sends.
+// encodeSlicedQuery returns query for the owner of unit.
+func (c *Client) encodeSlicedQuery(ctx context.Context, query *headQuery, knownVersion, unit uint64) []byte {
+	e := codec.Encoder{Bytes: make([]byte, 0, 256)}
+	putHeadQuery(&e, query)
+	if e.PutUint(knownVersion); query.acceptsLease && query.suitsReplica() {
+		query.clockCheck = c.Leases.MakeClockCheck(ctx, unit)
+	}
+	switch {
+	case query.isForWait:
+		e.PutByte(purposeWait)
+	case query.hasClockCheck():
+		e.PutByte(purposeLeasedRead)
+		readlease.PutClockCheck(&e, query.clockCheck)
+	default:
+		e.PutByte(purposeRead)
+	}
+	return e.Bytes
+}
+
+// getSlicedQuery reads what encodeSlicedQuery wrote.
 func getSlicedQuery(d *codec.Decoder) (query headQuery, knownVersion uint64) {
 	query, knownVersion = getHeadQuery(d), d.GetUint()
-	query.isForWait = d.GetBool()
+	purpose := d.GetByte()
+	if query.isForWait = purpose == purposeWait; purpose == purposeLeasedRead {
+		query.clockCheck = readlease.GetClockCheck(d)
+	}
 	return query, knownVersion
 }
 
@@ -83,7 +117,10 @@ func (c *Client) LoadPartialView(ctx context.Context, start string, freshness de
 	if freshness.OwnerMaxAge != 0 {
 		return c.loadPartialView(ctx, &headQuery{start: start, maxAge: freshness.OwnerMaxAge, extent: *extent, needsOwner: true})
 	}
-	return c.loadPartialView(ctx, &headQuery{start: start, isStrong: freshness.Sequence != 0, maxAge: freshness.MaxAge, extent: *extent, needsOwner: freshness.NeedsOwner, isForWait: freshness.SharesCalls})
+	return c.loadPartialView(ctx, &headQuery{
+		start: start, isStrong: freshness.Sequence != 0, maxAge: freshness.MaxAge, extent: *extent, needsOwner: freshness.NeedsOwner, isForWait: freshness.SharesCalls,
+		acceptsLease: freshness.AcceptsLease && freshness.Sequence != 0 && !freshness.SharesCalls,
+	})
 }
 
 // PreviewHead is LoadPartialView for the last revision that the owner knows.
@@ -100,8 +137,11 @@ func (c *Client) loadPartialView(ctx context.Context, query *headQuery) (*delive
 	if query.suitsReplica() {
 		c.sliceMaps.startedCount.Add(1)
 	}
+	isLeased := query.hasClockCheck() && d.GetBool()
 	view, err := c.decodeSourcedView(d, query.start, sentAt, source)
-	if err == nil && query.isStrong {
+	if err == nil && isLeased {
+		view.LeasedSequence = sent.Sequence
+	} else if err == nil && query.isStrong {
 		view.Sequence, view.RequestedAt = sent.Sequence, sentAt
 	}
 	return view, err
@@ -109,14 +149,10 @@ func (c *Client) loadPartialView(ctx context.Context, query *headQuery) (*delive
 
 // sendQuery calls a replica of the first key of query, or else the owner. It returns the encoded view.
 func (c *Client) sendQuery(ctx context.Context, query *headQuery) (*codec.Decoder, replica, error) {
-	e := codec.Encoder{Bytes: make([]byte, 0, 256)}
-	putHeadQuery(&e, query)
 	known := c.sliceMaps.GetSliceMap(query.start)
-	e.PutUint(known.Version)
-	e.PutBool(query.isForWait)
 	if target := c.selectReplica(known, tree.SectionLive, query.extent.Keys, query.extent.Reverse); target.slice != nil &&
 		query.suitsReplica() && known.GetKeys().ContainsRange(query.extent.Keys) {
-		d, err := c.callReplica(ctx, target, methodReadReplica, e.Bytes)
+		d, err := c.callReplica(ctx, target, methodReadReplica, c.encodeSlicedQuery(ctx, query, known.Version, target.slice.Units[target.index]))
 		if err != nil {
 			return nil, target, err
 		}
@@ -124,7 +160,8 @@ func (c *Client) sendQuery(ctx context.Context, query *headQuery) (*codec.Decode
 			return d, target, nil
 		}
 	}
-	d, err := decompressReply(c.CallOwner(ctx, HashHead(query.start), methodReadOwner, e.Bytes))
+	unit := HashHead(query.start)
+	d, err := decompressReply(c.CallOwner(ctx, unit, methodReadOwner, c.encodeSlicedQuery(ctx, query, known.Version, unit)))
 	if err == nil {
 		c.sliceMaps.StoreSliceMap(query.start, slicing.GetMap(d))
 	}

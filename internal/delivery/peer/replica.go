@@ -103,13 +103,19 @@ func (s *replicaServer) serveReplicaRead(ctx context.Context, d *codec.Decoder, 
 	ctx = markRead(ctx)
 	var prepared preparedFragments
 	limits := fragmentLimits{bounds: f.bounds}
-	view, err := f.loadView(ctx, s.getFreshness(&query), func(cached *servedView) { prepared = s.encoder.prefetchExtent(ctx, cached, &query.extent, limits) })
+	view := f.findLeasedView(ctx, &query)
+	if view == nil {
+		view, err = f.loadView(ctx, s.getFreshness(&query), func(cached *servedView) { prepared = s.encoder.prefetchExtent(ctx, cached, &query.extent, limits) })
+	}
 	if err != nil {
 		return err
 	}
 	s.sliceMaps.putLaterMap(e, query.start, knownVersion)
 	canAnswer := view.CanAnswer(&query.extent)
-	if e.PutBool(canAnswer); !canAnswer || isViewTooLarge(&view.Contents, &query.extent) {
+	if e.PutBool(canAnswer); query.hasClockCheck() {
+		e.PutBool(view.leasedKeys != nil)
+	}
+	if !canAnswer || isViewTooLarge(&view.Contents, &query.extent) {
 		return nil
 	}
 	if !prepared.isValidFor(view.servedRevision, &query.extent) {

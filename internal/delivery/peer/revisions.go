@@ -44,6 +44,8 @@ type servedView struct {
 	// Otherwise finalStatuses has the statuses with which the owner is going to resolve its intents.
 	stored        *delivery.View
 	finalStatuses []head.Status
+	// leasedKeys is set in the answer to one read under a lease. The revision may be outdated for other keys.
+	leasedKeys *keyrange.Range
 }
 
 // revisionCache retains revisions, so that all reads of one transaction in one head need one store request.

@@ -3,7 +3,7 @@
 //
 // Ownership is not exclusive and no result depends on it:
 //   - An owner reports only what a stored revision shows.
-//   - It answers a strong read only from a store request that it sent after the read arrived.
+//   - It answers a strong read only from a store request that it sent after the read arrived, or under a read lease.
 //   - A replica does the same, with a store request of the owner or of its own.
 //   - An owner records every rejection, because other copies of a forwarded request may exist.
 package peer
@@ -17,6 +17,7 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/delivery"
 	"github.com/nuvola-fleet/ledger/internal/delivery/mailbox"
 	"github.com/nuvola-fleet/ledger/internal/delivery/peer/mesh"
+	"github.com/nuvola-fleet/ledger/internal/delivery/peer/readlease"
 	"github.com/nuvola-fleet/ledger/internal/delivery/peer/slicing"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/format/tree"
@@ -88,6 +89,7 @@ func NewService(store *storeio.Client, names storeio.Names, host Host, nodes Nod
 		Services: store.Services, Mesh: mesh.NewMesh(store, names), store: store, host: host, nodes: nodes, mailboxes: mailboxes,
 		handlers: map[mesh.Method]mesh.Handler{}, revisions: newRevisionCache(store.Settings.CacheSize / revisionCacheRatio),
 	}
+	endpoint.Leases = readlease.NewService(store.Services, endpoint.Mesh, leaseHost{endpoint})
 	sliceMaps := newSliceMaps(endpoint)
 	client, encoder := &Client{Endpoint: endpoint, sliceMaps: sliceMaps}, &viewEncoder{Endpoint: endpoint, sliceMaps: sliceMaps}
 	replicas, subscriber := &replicaServer{Endpoint: endpoint, encoder: encoder, sliceMaps: sliceMaps}, newSubscriber(client)
@@ -112,6 +114,9 @@ func NewService(store *storeio.Client, names storeio.Names, host Host, nodes Nod
 	s.handleHeadMethod(methodReadRevisionAge, "peer.read_revision_age", s.Owner.serveRevisionAge)
 	s.handleHeadMethod(methodSubscribe, "peer.subscribe", s.Notifier.serveSubscriptions)
 	s.HandleMethod(methodNotify, "peer.notify", s.Subscriber.serveNotification)
+	s.HandleMethod(readlease.MethodReadClock, "peer.read_clock", s.Leases.ServeClock)
+	s.HandleMethod(readlease.MethodInvalidate, "peer.invalidate_slice", s.replicas.serveInvalidation)
+	s.HandleMethod(readlease.MethodRelease, "peer.release_lease", s.Leases.ServeRelease)
 	return s
 }
 

@@ -94,6 +94,9 @@ func (v *viewEncoder) encodeViewHeader(e *codec.Encoder, view *servedView, exten
 	e.PutInt(int64(time.Since(view.requestedAt)))
 	e.PutBool(true)
 	part := view.MakePartialView(extent)
+	if view.leasedKeys != nil {
+		part.IntentKeys = part.IntentKeys.IntersectRange(*view.leasedKeys)
+	}
 	head.PutPartialView(e, part)
 	e.PutBool(v.turns.HasRecentConflict(extent.Keys.Start))
 	codec.PutList(e, v.listFinalStatuses(view, part.Intents), head.PutStatus)

@@ -16,6 +16,9 @@ type Writers interface {
 	DeferResolve(view *delivery.View, request *head.Request)
 	// FlushDeferredResolves returns the statuses in the deferred Resolves of intents, and shortens their delay.
 	FlushDeferredResolves(view *delivery.View, intents []head.Intent) []head.Status
+	// StoreLease and RemoveOtherLease are those of readlease.Host.
+	StoreLease(ctx context.Context, base *delivery.View, lease head.ReadLease) (*delivery.View, error)
+	RemoveOtherLease(ctx context.Context, base *delivery.View)
 	// PlaceBarrier adds b to the head at start. It returns when the instance is not writing a request that b selects.
 	PlaceBarrier(ctx context.Context, start string, b delivery.Barrier) error
 	// GetBarrierKeys returns the keys of the barriers with id in the head at start.

@@ -60,6 +60,7 @@ func (h *Head) splitOffPieces(pieces []Piece, environment *Environment) {
 	end := h.Keys.End
 	for _, piece := range slices.Backward(pieces[1:]) {
 		child := *h
+		child.Lease = ReadLease{}
 		child.restrictKeys(keyrange.Range{Start: piece.Start, End: end})
 		child.Load = h.getLoadShare(child.Keys, len(pieces), environment)
 		child.OriginalEnd, child.Parent, child.IsCopied = end, h.Keys.Start, false

@@ -5,7 +5,7 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/format/tree"
 )
 
-// phaseBitCount is the count of bits that Phase has in its byte. The upper bits are FormatVersion - codec.BaseVersion,
+// phaseBitCount is the count of bits that Phase and readLeaseFlag have in their byte. The upper bits are FormatVersion - codec.BaseVersion,
 // because a head in a peer message has no envelope.
 const phaseBitCount = 4
 
@@ -39,7 +39,11 @@ func PutHead(e *codec.Encoder, h *Head) {
 	e.PutRange(h.Keys)
 	e.PutString(h.OriginalEnd)
 	e.PutString(h.Parent)
-	e.PutByte(byte(h.getEncodedVersion()-codec.BaseVersion)<<phaseBitCount | byte(h.Phase))
+	packed := byte(h.getEncodedVersion()-codec.BaseVersion)<<phaseBitCount | byte(h.Phase)
+	if h.Lease.ID != 0 {
+		packed |= readLeaseFlag
+	}
+	e.PutByte(packed)
 	e.PutString(h.Absorber)
 	e.PutBool(h.HasAbsorbed)
 	e.PutBool(h.HasFrozenNeighbor)
@@ -84,7 +88,9 @@ func PutHead(e *codec.Encoder, h *Head) {
 	tree.PutRoot(e, h.HistoryRoot)
 	tree.PutEntries(e, h.Live)
 	tree.PutEntries(e, h.History)
-	h.putRemovals(e)
+	if h.putRemovals(e); h.Lease.ID != 0 {
+		putReadLease(e, h.Lease)
+	}
 }
 
 // DecodeHead reads what EncodeHead wrote for the head that starts at start. It
@@ -107,7 +113,7 @@ func DecodeHead(start string, body []byte) (h *Head, memorySize int, err error) 
 func GetHead(d *codec.Decoder, start string) *Head {
 	h := &Head{Contents: Contents{Keys: d.GetRange(), OriginalEnd: d.GetString(), Parent: d.GetString()}}
 	packed := d.GetByte()
-	if h.FormatVersion, h.Phase = codec.BaseVersion+int(packed>>phaseBitCount), Phase(packed&(1<<phaseBitCount-1)); h.FormatVersion > codec.FormatVersion {
+	if h.FormatVersion, h.Phase = codec.BaseVersion+int(packed>>phaseBitCount), Phase(packed&(readLeaseFlag-1)); h.FormatVersion > codec.FormatVersion {
 		d.RecordError("unknown format version")
 	}
 	h.Absorber, h.HasAbsorbed, h.HasFrozenNeighbor = d.GetString(), d.GetBool(), d.GetBool()
@@ -140,6 +146,9 @@ func GetHead(d *codec.Decoder, start string) *Head {
 	h.Live, h.History = tree.GetEntries(d), tree.GetEntries(d)
 	if d.GetVersion() >= 2 {
 		h.getRemovals(d)
+	}
+	if packed&readLeaseFlag != 0 {
+		h.getReadLease(d)
 	}
 	if h.Phase == phaseRetired {
 		h.getRetirement(d, start)

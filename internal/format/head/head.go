@@ -35,6 +35,7 @@ type Head struct {
 	// PurgeClock is the Clock when a purge last removed a version or changed a floor. CopiedSequences is set in a standby. Both need format 3.
 	PurgeClock      uint64
 	CopiedSequences SequenceSet
+	Lease           ReadLease
 }
 
 // Contents is what a Head and a PartialView have in common. It can be read, and no request can be applied to it.

@@ -38,8 +38,8 @@ type Options struct {
 	ClientCommandLine []string
 	Duration          time.Duration
 	Seed              uint64
-	// UsesPeers gives two thirds of the processes ledger.WithPeers.
-	UsesPeers bool
+	// UsesPeers gives two thirds of the processes ledger.WithPeers, and UsesReadLeases ledger.WithReadLeases.
+	UsesPeers, UsesReadLeases bool
 	// HasHotGroup adds the load and the settings of hot.go.
 	HasHotGroup bool
 	// CutsAllPeers adds cuts of all peer traffic, during which mailboxes carry the commits.
@@ -233,6 +233,7 @@ func (r *run) isPeer(processIndex int) bool { return r.UsesPeers && processIndex
 
 func (r *run) restartProcess(ctx context.Context, index int, createsDatabase bool) error {
 	settings := clientSettings{StoreURL: r.cluster.GetURL(), UsesPeers: r.isPeer(index), UsesDedicatedStatus: index%4 == 3, HidesStoreTime: index%2 == 1}
+	settings.UsesReadLeases = r.UsesReadLeases
 	settings.HasLowThresholds, settings.StoreClockOffset = r.HasHotGroup, time.Duration(r.storeClockOffset.Load())
 	boundaries := append(listBoundaries(countGroups(r.Duration)+1, r.HasHotGroup), listQueueGroups()...)
 	if r.routeRoundName != "" {

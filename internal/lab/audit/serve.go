@@ -31,10 +31,10 @@ const (
 
 // clientSettings is the first message to a client process.
 type clientSettings struct {
-	StoreURL                                       string
-	UsesPeers, UsesDedicatedStatus, HidesStoreTime bool
-	HasLowThresholds, DeclinesCombinerRole         bool
-	StoreClockOffset                               time.Duration
+	StoreURL                                                       string
+	UsesPeers, UsesReadLeases, UsesDedicatedStatus, HidesStoreTime bool
+	HasLowThresholds, DeclinesCombinerRole                         bool
+	StoreClockOffset                                               time.Duration
 	// Boundaries, if set, makes the process create the database with these partitions.
 	Boundaries []string
 }
@@ -204,6 +204,9 @@ func ServeClient(ctx context.Context, input io.Reader, output io.Writer) error {
 			return err
 		}
 		options = append(options, ledger.WithPeers(listener, ""))
+	}
+	if settings.UsesReadLeases {
+		options = append(options, ledger.WithReadLeases(config.RecommendedReadLeaseDuration), func(c *config.Config) { c.MinLeasedReadCount = 1 })
 	}
 	if settings.DeclinesCombinerRole {
 		options = append(options, ledger.WithoutCombinerRole())

@@ -62,7 +62,7 @@ type Options struct {
 	IsFeedOrdered     bool
 	ConnectAt         time.Duration
 
-	UsesPeers                   bool
+	UsesPeers, UsesReadLeases   bool
 	MaxStaleness                time.Duration
 	StoreOnlyPercent            int64
 	PeerHost                    string
@@ -122,6 +122,7 @@ func (o *Options) RegisterFlags(flags *pflag.FlagSet) {
 	flags.DurationVar(&o.ConnectAt, "connect-at", o.ConnectAt, "connect the agents of watch within 5 s of this offset from the start of the warm-up (default: during the warm-up)")
 
 	flags.BoolVar(&o.UsesPeers, "peers", o.UsesPeers, "run the instances in peer mode")
+	flags.BoolVar(&o.UsesReadLeases, "read-leases", o.UsesReadLeases, "with --peers, answer strong reads from memory under read leases")
 	flags.Int64Var(&o.StoreOnlyPercent, "store-only", o.StoreOnlyPercent, "with --peers, run this `PERCENT` of the instances in store-only mode")
 	flags.StringVar(&o.PeerHost, "peer-host", o.PeerHost, "`ADDRESS` of this machine on which its instances listen for peers")
 	flags.StringVar(&o.StatusPlacement, "status", o.StatusPlacement, "status placement: colocated or dedicated (default: the library's)")
@@ -166,6 +167,7 @@ func (o *Options) validateFields() error {
 		{o.API != apiTable || slices.Contains(tableWorkloads, o.Workload), "--api table requires one of the workloads " + strings.Join(tableWorkloads, ", ")},
 		{o.API != apiTable || o.StatusPlacement != statusDedicated, "--api table requires --status colocated"},
 		{o.MaxStaleness >= 0, "--max-staleness must not be negative"},
+		{o.UsesPeers || !o.UsesReadLeases, "--read-leases requires --peers"},
 		{o.StoreOnlyPercent == 0 || o.UsesPeers && isInRange(float64(o.StoreOnlyPercent), 0, 100), "--store-only must be from 0 to 100, and requires --peers"},
 		{o.FeedConsumerCount > 0 || o.FeedConsumerCount == 0 && !o.IsFeedOrdered, "--feed-consumers must be at least 1"},
 		{o.FeedConsumerCount == 0 || o.API == apiRaw && slices.Contains([]string{"fleet", "publish-checked", "watch"}, o.Workload),
@@ -199,12 +201,15 @@ func (o *Options) validateFields() error {
 	return nil
 }
 
-// getOverrides returns the assignments of --status and --set.
-func (o *Options) getOverrides() []string {
-	if o.StatusPlacement == "" {
-		return o.Overrides
+// getOverrides returns the assignments of --status, --read-leases and --set.
+func (o *Options) getOverrides() (overrides []string) {
+	if o.StatusPlacement != "" {
+		overrides = append(overrides, fmt.Sprintf("DedicatedStatus=%t", o.StatusPlacement == statusDedicated))
 	}
-	return append([]string{fmt.Sprintf("DedicatedStatus=%t", o.StatusPlacement == statusDedicated)}, o.Overrides...)
+	if o.UsesReadLeases {
+		overrides = append(overrides, fmt.Sprint("ReadLeaseDuration=", config.RecommendedReadLeaseDuration))
+	}
+	return append(overrides, o.Overrides...)
 }
 
 func (o *Options) getSettings() *config.Config {

@@ -58,6 +58,8 @@ type Options struct {
 	Duration time.Duration
 	Seed     uint64
 	Fleet    workload.Fleet
+	// UsesReadLeases gives the peers ledger.WithReadLeases.
+	UsesReadLeases bool
 	// Progress receives a line every few seconds.
 	Progress io.Writer
 }
@@ -244,7 +246,7 @@ func (r *run) restartInstance(instanceIndex int, seed uint64, boundaries []strin
 	settings := instanceSettings{
 		StoreURL: target.proxy.storeURL, Seed: seed, InstanceIndex: instanceIndex,
 		IsFinalReader: instanceIndex == instanceCount, Boundaries: boundaries,
-		IsPeer: instanceIndex < instanceCount && r.options.Fleet.IsPeer(instanceIndex),
+		IsPeer: instanceIndex < instanceCount && r.options.Fleet.IsPeer(instanceIndex), UsesReadLeases: r.options.UsesReadLeases,
 	}
 	commandLine := append([]string{r.options.BinaryPath}, r.options.InstanceArguments...)
 	process, err := startInstanceProcess(commandLine, r.environment, settings, &r.forwardedCount, func(message string) {

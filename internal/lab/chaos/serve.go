@@ -22,11 +22,11 @@ const openTimeout = 5 * time.Minute
 
 // instanceSettings is the first message to an instance.
 type instanceSettings struct {
-	StoreURL      string
-	Seed          uint64
-	InstanceIndex int
-	IsFinalReader bool
-	IsPeer        bool
+	StoreURL               string
+	Seed                   uint64
+	InstanceIndex          int
+	IsFinalReader          bool
+	IsPeer, UsesReadLeases bool
 	// Boundaries, if set, makes the instance create the database with these partitions.
 	Boundaries []string
 }
@@ -65,6 +65,9 @@ func ServeInstance(ctx context.Context, input io.Reader, output io.Writer) error
 			return err
 		}
 		options = append(options, peers.enablePeers)
+	}
+	if settings.UsesReadLeases {
+		options = append(options, workload.WithEagerReadLeases(config.RecommendedReadLeaseDuration))
 	}
 	var clockOffset atomic.Int64
 	var reportedCount atomic.Uint64

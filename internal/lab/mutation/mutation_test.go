@@ -60,7 +60,7 @@ func TestMutations(t *testing.T) {
 	if *seedCount > 0 {
 		cache = createBuildCache(t)
 	}
-	mutations := slices.Concat(modelMutations, removalMutations, parentMutations, conflictMutations, meshMutations, reuseMutations, ownerMutations, writerMutations, mailboxMutations, replicaMutations, turnMutations, libraryMutations, readMutations, mergeMutations, tableMutations, clockMutations, backupMutations, standbyMutations, storeMutations, idempotencyMutations, watchMutations, feedMutations, leaseMutations, rangeDeletionMutations, simulatedDeletionMutations, expiryMutations)
+	mutations := slices.Concat(modelMutations, removalMutations, parentMutations, conflictMutations, meshMutations, reuseMutations, ownerMutations, writerMutations, mailboxMutations, replicaMutations, readLeaseMutations, turnMutations, libraryMutations, readMutations, mergeMutations, tableMutations, clockMutations, backupMutations, standbyMutations, storeMutations, idempotencyMutations, watchMutations, feedMutations, leaseMutations, rangeDeletionMutations, simulatedDeletionMutations, expiryMutations)
 	var binaryPaths map[string]string
 	if *isMutating {
 		binaryPaths = buildCombinedTests(t, cache, selectMutations(t, mutations))

@@ -41,8 +41,13 @@ func TestLifecycle(t *testing.T) {
 	runRemovalSeeds(t, baseLifecycleSeed, 6, requiredNames...)
 }
 
-// runRemovalSeeds also requires that the counters with requiredNames have risen.
+// runRemovalSeeds is runSeedBatch that also requires compactions.
 func runRemovalSeeds(t *testing.T, baseSeed, seedCost uint64, requiredNames ...string) {
+	runSeedBatch(t, baseSeed, seedCost, append(requiredNames, "library/maintenance:compaction")...)
+}
+
+// runSeedBatch also requires that the counters with requiredNames have risen.
+func runSeedBatch(t *testing.T, baseSeed, seedCost uint64, requiredNames ...string) {
 	b := &batch{baseSeed: baseSeed, seedCost: seedCost, counters: map[string]uint64{}}
 	var workers sync.WaitGroup
 	for range *workerCount {
@@ -56,8 +61,7 @@ func runRemovalSeeds(t *testing.T, baseSeed, seedCost uint64, requiredNames ...s
 	for _, name := range slices.Sorted(maps.Keys(b.counters)) {
 		t.Logf("%12d %s", b.counters[name], name)
 	}
-	for _, name := range append(requiredNames, "fault/pause", "fault/kill", "fault/flip_delay",
-		"library/maintenance:compaction", "library/maintenance:split", "library/maintenance:merge") {
+	for _, name := range append(requiredNames, "fault/pause", "fault/kill", "fault/flip_delay", "library/maintenance:split", "library/maintenance:merge") {
 		if minCount := max(b.completedCount/2/seedCost, 2); b.counters[name] < minCount {
 			t.Errorf("counter %q is %d after %d seeds, expected at least %d", name, b.counters[name], b.completedCount, minCount)
 		}

@@ -54,8 +54,10 @@ const ruleTreeDepth checker.Rule = "tree-depth"
 const (
 	streamSetup = iota
 	streamProcess
-	streamPeers  = 1 << 31
-	streamClocks = streamPeers - 1
+	streamPeers      = 1 << 31
+	streamClocks     = streamPeers - 1
+	streamReadLeases = streamPeers + 1
+	streamPolls      = streamPeers + 1<<16
 )
 
 // Result is the outcome of one seed.
@@ -106,6 +108,9 @@ type simulation struct {
 	origins           map[string]objectOrigin // By object name.
 	counters          map[string]uint64
 	violations        []checker.Violation
+	// storedTimestamps has the highest stored timestamp of each user key, and recentKeys the last such keys that have changed.
+	storedTimestamps map[string]uint64
+	recentKeys       []string
 	// erasureTimes has, for each value of a tenant, when its erasure returned.
 	erasureTimes map[string]time.Time
 	// The store's clock has storeClockOffset until storeClockFaultEnd.
@@ -134,9 +139,13 @@ func RunSeed(t *testing.T, seed uint64, fleet workload.Fleet, trace io.Writer) R
 // runPhases calls runClients under faults, and readFinalState once only its reader is open.
 func (s *simulation) runPhases(runClients func(), readFinalState func(reader *process)) []*checker.Operation {
 	r := workload.NewRandom(s.seed, streamSetup)
+	s.storedTimestamps = map[string]uint64{}
 	s.startTime, s.store, s.faults = time.Now(), memstore.NewStore(), drawFaultProfile(r)
 	instanceCount := r.DrawInt(2, 6)
 	peerRandom := workload.NewRandom(s.seed, streamPeers)
+	if s.usesReadLeases() {
+		s.fleet = cmp.Or(s.fleet, workload.DrawElement(peerRandom, workload.FleetMixed, workload.FleetPeers, workload.FleetPeers))
+	}
 	s.fleet = cmp.Or(s.fleet, workload.DrawElement(peerRandom, workload.FleetStoreOnly, workload.FleetMixed, workload.FleetPeers))
 	s.peerFaults = drawPeerFaults(peerRandom)
 	s.network = memnet.NewNetwork(s.seed, s.getHealthyConditions())
@@ -173,10 +182,13 @@ func (s *simulation) runPhases(runClients func(), readFinalState func(reader *pr
 	if isJoinedFirst {
 		s.waitUntilJoined()
 	}
+	stopPolling := func() {}
 	if !s.isScripted {
 		s.startFaults()
+		stopPolling = s.startPolling()
 	}
 	runClients()
+	stopPolling()
 
 	s.stopFaults()
 	if r.DrawBool(0.3) {
@@ -208,7 +220,7 @@ func (s *simulation) runPhases(runClients func(), readFinalState func(reader *pr
 
 func (s *simulation) getInstanceOptions(instanceIndex int) []ledger.Option {
 	withSmallFeedBatches := func(c *config.Config) { c.MinFeedBatchSize = 1 } // Small caches then give many cursors inside transactions.
-	return append(append(workload.GetInstanceOptions(s.seed, instanceIndex), withSmallFeedBatches, s.profile.AdjustSettings), s.options...)
+	return append(append(workload.GetInstanceOptions(s.seed, instanceIndex), withSmallFeedBatches, s.getReadLeaseOption(instanceIndex), s.profile.AdjustSettings), s.options...)
 }
 
 func (s *simulation) getHealthyConditions() memnet.Conditions {

@@ -272,7 +272,7 @@ func buildReport(t *testing.T, seed uint64) seedReport {
 		traceWriter = &trace
 	}
 	runSeed := RunRemovalSeed
-	switch seed - seed%baseRemovalSeed {
+	switch workloadSeed := seed &^ readLeaseSeedFlag; workloadSeed - workloadSeed%baseRemovalSeed {
 	case 0:
 		runSeed = RunSeed
 	case baseOutcomeSeed:

@@ -57,6 +57,7 @@ func (p *process) PutObject(ctx context.Context, name string, body []byte, expec
 			p.simulation.traceHead(h)
 			p.simulation.inspectStoredHead(h)
 			p.simulation.countOwnedStates(h)
+			p.simulation.recordStoredVersions(h)
 			p.injectMergerKill(h)
 		}
 		return eTag, err

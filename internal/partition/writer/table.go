@@ -74,7 +74,7 @@ func NewTable(deps Dependencies) *Table {
 
 // ServePeers switches t to peer mode. It must precede peers.Start, and all requests.
 func (t *Table) ServePeers(peers *peer.Service) {
-	t.peers, t.env.HasPeers = peers, true
+	t.peers, t.env.HasPeers, t.env.SelectLease = peers, true, peers.Leases.SelectLease
 	peers.ServeWriters(t)
 	t.flushResolvesOnClose()
 }
@@ -91,7 +91,9 @@ func (t *Table) EnqueueRequest(view *delivery.View, p *delivery.Pending) { t.Enq
 
 // NoticeView must see each complete view after it is cached, and before any reader does.
 func (t *Table) NoticeView(view *delivery.View) {
-	t.Outboxes.NoticeHead(view)
+	if t.Outboxes.NoticeHead(view); t.peers != nil {
+		t.peers.Leases.NoticeView(view)
+	}
 	if w := t.findWriter(view.Keys.Start); w != nil {
 		w.sendEvent(func() { w.machine.NoticeView(view) })
 	}

@@ -28,6 +28,8 @@ type writer struct {
 	// The goroutine owns the routes. peerRoute is nil in store-only mode.
 	peerRoute   *peer.Route
 	storeRoutes []delivery.Route
+	// endedLeaseID, which the goroutine owns too, is the last read lease of another member that is known to have ended.
+	endedLeaseID uint64
 }
 
 func newWriter(t *Table, start string) *writer {
@@ -104,7 +106,7 @@ func (w *writer) performAction(ctx context.Context, action machine.Action) machi
 		a.Batch.BuildRevision(time.Now())
 		return w.endAction(m.EndBuild)
 	case machine.Put:
-		result := w.table.putRevision(ctx, a.Batch)
+		result := w.putUnlessLeased(ctx, a.Batch)
 		return w.endAction(func(now time.Time) machine.Action { return m.EndPut(now, result) })
 	case machine.StartMaintenance:
 		w.table.deps.Maintenance.StartMaintenance(a.View)

@@ -75,7 +75,10 @@ func (b *Batch) BuildRevision(now time.Time) {
 	env.Host.PrepareRevision(next)
 	next.AdvanceWatermark(env.Settings, wallTime)
 	if plan.claimsMaintenance = next.ClaimMaintenance(env.Settings, wallTime); len(applied) > 0 || plan.claimsMaintenance {
-		plan.revision, plan.Body = next.Revision, head.EncodeHead(next)
+		if next.Lease = (head.ReadLease{}); env.SelectLease != nil {
+			next.Lease = env.SelectLease(b.Base, next)
+		}
+		plan.Next, plan.Body = next, head.EncodeHead(next)
 		b.planSpeculation(next, plan)
 		b.Plan = plan
 	}

@@ -79,6 +79,8 @@ type Environment struct {
 	GetLag func() time.Duration
 	// HasPeers enables the Forward action.
 	HasPeers bool
+	// SelectLease, if set, returns the read lease of next. Otherwise no revision has one.
+	SelectLease func(base *delivery.View, next *head.Head) head.ReadLease
 
 	queuedCount, deferredCount atomic.Int64
 }

@@ -14,6 +14,8 @@ import (
 
 // PutPlan is the conditional PUT that stores the revision of a Batch.
 type PutPlan struct {
+	// Body is the encoded Next.
+	Next *head.Head
 	Body []byte
 	// Requests has those that have changed the revision.
 	Requests []*delivery.Pending
@@ -24,8 +26,8 @@ type PutPlan struct {
 	// NeedsAcceptance means that a Confirmation waits for PutResult.IsAccepted.
 	NeedsAcceptance bool
 
-	revision, wallTime uint64
-	claimsMaintenance  bool
+	wallTime          uint64
+	claimsMaintenance bool
 	// isWide means that the head is not combined, and has locks of a wide attempt.
 	isWide bool
 }
@@ -40,8 +42,10 @@ type PutResult struct {
 	// body back does not count, because another instance may have written it earlier.
 	IsAccepted bool
 	Err        error
-	// IsUnapplied means that Err proves that the PUT has not applied, and never will.
+	// IsUnapplied means that the PUT has not applied, and never will.
 	IsUnapplied bool
+	// IsWithdrawn means that the PUT was not sent, because the end of a read lease has replaced its base. That is no lost race.
+	IsWithdrawn bool
 }
 
 func (p *PutPlan) getIgnoredConflictCount() int {
@@ -120,7 +124,7 @@ func (m *Machine) EndPut(now time.Time, result PutResult) Action {
 			}
 		}
 	}
-	if result.Err != nil {
+	if result.Err != nil || result.IsWithdrawn {
 		return m.endRound(now, result.Err)
 	}
 	if m.hasLostRace = !result.IsOwn; m.hasLostRace {
@@ -128,7 +132,7 @@ func (m *Machine) EndPut(now time.Time, result PutResult) Action {
 	} else {
 		m.pollContentionMarker(current)
 	}
-	if plan.claimsMaintenance && current.Load.ClaimRevision == plan.revision && current.Load.ClaimedAt == plan.wallTime {
+	if plan.claimsMaintenance && current.Load.ClaimRevision == plan.Next.Revision && current.Load.ClaimedAt == plan.wallTime {
 		return StartMaintenance{current}
 	}
 	return m.Resume(now)

@@ -1,0 +1,41 @@
+package mutation
+
+const (
+	leaseHolderFile   = peerPackage + "/readlease/holder.go"
+	leaseClockFile    = peerPackage + "/readlease/clock.go"
+	leaseFaultsTest   = "TestNoLeasedReadIsStaleAfterFault"
+	leaseOrderingTest = "TestPutIsNotSentBeforeInvalidationIsAcknowledged"
+)
+
+var (
+	missedInvalidation    = Edit{leaseHolderFile, `Invalidation{base.Revision, changedKeys}, false)`, `Invalidation{}, false)`}
+	invalidationBesidePut = Edit{leaseHolderFile, `return s.waitForAcknowledgements(ctx, awaited)`, `return s.waitForAcknowledgements(ctx, awaited[:0])`}
+	skippedExpiryWait     = Edit{"internal/partition/writer/read_lease.go", `readlease.AddDriftMargin(revoked.Duration)`, `readlease.AddDriftMargin(0)`}
+)
+
+// readLeaseMutations break the rules of read leases.
+var readLeaseMutations = []Mutation{
+	{"lease-misses-invalidation", scenarios, "TestLeasedReadWaitsForNoStoreRequestAtAnyMember", []Edit{missedInvalidation}},
+	{"lease-invalidates-beside-put", scenarios, leaseOrderingTest, []Edit{invalidationBesidePut}},
+	{"lease-revocation-skips-wait", scenarios, leaseFaultsTest, []Edit{skippedExpiryWait}},
+	{"simulated-lease-misses-invalidation", "internal/lab/sim", "TestReadLeases", []Edit{missedInvalidation}},
+	{"simulated-lease-invalidates-beside-put", "internal/lab/sim", "TestReadLeases", []Edit{invalidationBesidePut}},
+	{"simulated-lease-revocation-skips-wait", "internal/lab/sim", "TestReadLeases", []Edit{skippedExpiryWait}},
+	{"lease-ends-without-its-sub-leases", scenarios, leaseFaultsTest, []Edit{
+		{leaseHolderFile, `sendInvalidationsLocked(Invalidation{}, true)`, `sendInvalidationsLocked(Invalidation{}, false)`},
+	}},
+	{"lease-trusts-one-clock", scenarios, leaseFaultsTest, []Edit{{leaseClockFile, `max(check.Elapsed-readingAge, 0)`, `time.Duration(0)`}}},
+	{"lease-accepts-later-clock-reading", scenarios, "TestLeaseIsNotUsedWithClockReadingAfterItsRenewal", []Edit{{leaseClockFile, ` || readingAge < age`, ``}}},
+	{"lease-holder-ignores-put-in-flight", scenarios, "TestLeasedReadSeesPutThatAppliesWithoutReply", []Edit{
+		{leaseHolderFile, `[]Invalidation{{revision, l.pendingKeys}}`, `nil`},
+	}},
+	{"leased-view-serves-invalidated-keys", scenarios, "TestLeasedViewServesNoOtherKeyThatHasChanged", []Edit{
+		{peerPackage + "/leased_reads.go", `permit.GetCurrentKeys(view.Revision, keys).IntersectRange(bounds)`, `bounds`},
+	}},
+	{"leased-view-serves-other-slices", scenarios, "TestLeasedViewServesNoOtherKeyThatHasChanged", []Edit{
+		{peerPackage + "/leased_reads.go", `keys).IntersectRange(bounds))`, `keys))`},
+	}},
+	{"lease-misses-new-intent", scenarios, "TestLeasedReadSeesFlipOfIntent", []Edit{
+		{"internal/format/head/read_lease.go", `append(h.listChangedWrites(base), `, `append(h.listChangedWrites(h), `},
+	}},
+}
