@@ -33,7 +33,7 @@ func WithoutPeerWork() Option { return func(c *config.Config) { c.IsPeerClient =
 // WithReadLeases lets the members of a fleet answer reads of the current state from memory, without a store request.
 // duration is from 50 ms to 5 s, and 250 ms suits S3. The default, 0, disables leases. Without [WithPeers] it has no effect.
 //
-// Such a read can be stale if the clocks of two members both fail to count a pause. Commits never rely on a lease.
+// Such a read can be stale if the clocks of two machines, or of the fleet's only one, fail to count a pause. Commits never rely on a lease.
 // A member that fails, or a write of a store-only instance, delays the writes of a partition by up to 1.1 times duration.
 func WithReadLeases(duration time.Duration) Option {
 	return func(c *config.Config) { c.ReadLeaseDuration = duration }

@@ -5,6 +5,7 @@ import (
 	"net"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/nuvola-fleet/ledger"
 	"github.com/nuvola-fleet/ledger/objectstore/memstore"
@@ -34,5 +35,18 @@ func TestWithPeersValidatesItsArguments(t *testing.T) {
 	}
 	if err := listener.Close(); !errors.Is(err, net.ErrClosed) {
 		t.Errorf("closing the listener after the database: err=%v, expected net.ErrClosed", err)
+	}
+}
+
+func TestWithReadLeasesValidatesItsDuration(t *testing.T) {
+	const minDuration, maxDuration = 50 * time.Millisecond, 5 * time.Second
+	for duration, isValid := range map[time.Duration]bool{-1: false, 0: true, minDuration - 1: false, minDuration: true, maxDuration: true, maxDuration + 1: false} {
+		db, err := ledger.OpenDatabase(t.Context(), memstore.NewStore(), ledger.WithReadLeases(duration))
+		if err == nil {
+			err = db.Close(t.Context())
+		}
+		if isRefused := errors.Is(err, ledger.ErrInvalidArgument) && strings.Contains(err.Error(), duration.String()); isValid && err != nil || !isValid && !isRefused {
+			t.Errorf("duration=%v: err=%v, expected isValid=%t", duration, err, isValid)
+		}
 	}
 }

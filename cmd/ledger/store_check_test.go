@@ -49,12 +49,16 @@ func TestStoreCheckFailsOnServerThatIgnoresConditions(t *testing.T) {
 
 func TestStoreCommandReportsWrongUsage(t *testing.T) {
 	for commandLine, expectedText := range map[string]string{
-		"store check":                     "--store is required",
-		"store check --store gs://bucket": "invalid store URL",
-		"store check --unknown":           "unknown flag",
-		"store check extra":               `"extra"`,
-		"store chek":                      "similar commands: check",
-		"stor":                            "similar commands: store",
+		"store check":                            "--store is required",
+		"store check --store gs://bucket":        "invalid store URL",
+		"store check --unknown":                  "unknown flag",
+		"store check extra":                      `"extra"`,
+		"store chek":                             "similar commands: check",
+		"bench fleet --read-leases":              "--read-leases requires --peers",
+		"audit --read-leases":                    "--read-leases requires --peers",
+		"demo --read-leases":                     "--read-leases requires --peers",
+		"chaos --fleet store-only --read-leases": "--read-leases requires --fleet",
+		"stor":                                   "similar commands: store",
 	} {
 		exitStatus, _, stderr := runStoreCommand(t, strings.Fields(commandLine)...)
 		if exitStatus != exitUsage || !strings.Contains(stderr, expectedText) {

@@ -80,6 +80,9 @@ type Membership struct {
 // GetUpdateRequests returns a channel that has a value when UpdateEstimate is due early.
 func (f *Fleet) GetUpdateRequests() <-chan struct{} { return f.updateRequested }
 
+// GetMachineID returns the Reading.MachineID of this instance.
+func (f *Fleet) GetMachineID() uint64 { return f.clock.getClockID() }
+
 // ReadClock returns the Reading for the reply to a request that arrived at receivedAt, a result of time.Now.
 func (f *Fleet) ReadClock(receivedAt time.Time) Reading {
 	handlingTime := time.Since(receivedAt)

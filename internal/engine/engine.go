@@ -91,6 +91,7 @@ func (e *Engine) Close(ctx context.Context) error {
 	defer cancel()
 	if peers := e.resolver.Partitions.Peers; !e.isClosing.Swap(true) && peers != nil {
 		peers.Mesh.HandOverUnits(ctx)
+		peers.Leases.WaitForSubLeases(ctx)
 	}
 	return e.resolver.Store.Close(ctx)
 }

@@ -115,6 +115,7 @@ func (f *follower) renewSubLease(ctx context.Context, minRevision uint64) {
 			view.receivedAt = time.Now()
 			f.storeView(view)
 			f.subLease.EndRenewal(renewal, query.grant)
+			s.Leases.RecordGrant(query.grant)
 		} else {
 			f.subLease.EndRenewal(renewal, readlease.Grant{})
 		}

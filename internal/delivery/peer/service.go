@@ -89,7 +89,7 @@ func NewService(store *storeio.Client, names storeio.Names, host Host, nodes Nod
 		Services: store.Services, Mesh: mesh.NewMesh(store, names), store: store, host: host, nodes: nodes, mailboxes: mailboxes,
 		handlers: map[mesh.Method]mesh.Handler{}, revisions: newRevisionCache(store.Settings.CacheSize / revisionCacheRatio),
 	}
-	endpoint.Leases = readlease.NewService(store.Services, endpoint.Mesh, leaseHost{endpoint})
+	endpoint.Leases = readlease.NewService(store.Services, endpoint.Mesh, leaseHost{endpoint}, store.GetFleetClock().GetMachineID())
 	sliceMaps := newSliceMaps(endpoint)
 	client, encoder := &Client{Endpoint: endpoint, sliceMaps: sliceMaps}, &viewEncoder{Endpoint: endpoint, sliceMaps: sliceMaps}
 	replicas, subscriber := &replicaServer{Endpoint: endpoint, encoder: encoder, sliceMaps: sliceMaps}, newSubscriber(client)

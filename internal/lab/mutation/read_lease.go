@@ -3,6 +3,8 @@ package mutation
 const (
 	leaseHolderFile   = peerPackage + "/readlease/holder.go"
 	leaseClockFile    = peerPackage + "/readlease/clock.go"
+	leaseWitnessFile  = peerPackage + "/readlease/witness.go"
+	leaseMachineTest  = "TestStoppedClockOfSharedMachineGivesNoStaleRead"
 	leaseFaultsTest   = "TestNoLeasedReadIsStaleAfterFault"
 	leaseOrderingTest = "TestPutIsNotSentBeforeInvalidationIsAcknowledged"
 )
@@ -25,6 +27,14 @@ var readLeaseMutations = []Mutation{
 		{leaseHolderFile, `sendInvalidationsLocked(Invalidation{}, true)`, `sendInvalidationsLocked(Invalidation{}, false)`},
 	}},
 	{"lease-trusts-one-clock", scenarios, leaseFaultsTest, []Edit{{leaseClockFile, `max(check.Elapsed-readingAge, 0)`, `time.Duration(0)`}}},
+	{"lease-trusts-clock-of-same-machine", scenarios, leaseMachineTest, []Edit{{leaseClockFile, `first.machineID == s.machineID`, `member == s.mesh.GetSelf()`}}},
+	{"lease-witness-shares-machine", scenarios, leaseMachineTest, []Edit{{leaseWitnessFile, `result.machineID != s.machineID`, `result.machineID != 0`}}},
+	{"lease-ignores-unreachable-machine", scenarios, leaseMachineTest, []Edit{{leaseWitnessFile, `witness = 0`, `_ = witness`}}},
+	{"lease-has-no-drift-margin", scenarios, "TestWriterWaitsForLeaseOnSlowClock", []Edit{{peerPackage + "/readlease/service.go", `duration + duration/10`, `duration`}}},
+	{"lease-of-frozen-head-skips-wait", scenarios, "TestMergeWaitsForLeaseOfUpperHead", []Edit{skippedExpiryWait}},
+	{"lease-ignores-suspension", "internal/base/config", "TestElapsedTimeCountsSuspensionAndIgnoresBackwardStep", []Edit{
+		{"internal/base/config/config.go", `max(now.Sub(since), now.Round(0).Sub(since.Round(0)))`, `now.Sub(since)`},
+	}},
 	{"lease-accepts-later-clock-reading", scenarios, "TestLeaseIsNotUsedWithClockReadingAfterItsRenewal", []Edit{{leaseClockFile, ` || readingAge < age`, ``}}},
 	{"lease-holder-ignores-put-in-flight", scenarios, "TestLeasedReadSeesPutThatAppliesWithoutReply", []Edit{
 		{leaseHolderFile, `[]Invalidation{{revision, l.pendingKeys}}`, `nil`},

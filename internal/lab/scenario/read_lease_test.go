@@ -17,33 +17,63 @@ const readLeaseDuration = 4 * time.Second
 // leasedFleet has a lease on the first partition, and a sub-lease on each of its slices.
 type leasedFleet struct {
 	*replicaFleet
-	// stoppedAt has, in the order of members, the time at which its clock has stopped, or nil.
-	stoppedAt []*atomic.Pointer[time.Time]
+	clocks []machineClock
+	// wallOffset and slowdownPercent apply to all members.
+	wallOffset, slowdownPercent atomic.Int64
 }
 
+// machineClock is the clock of one member. stoppedAt has nil while it runs.
+type machineClock struct {
+	machineID uint64
+	stoppedAt *atomic.Pointer[time.Time]
+}
+
+// runWithReadLeases gives each member a machine of its own.
 func runWithReadLeases(t *testing.T, script func(f *leasedFleet)) {
+	runOnMachines(t, []uint64{1, 2, 3, 4, 5}, script)
+}
+
+// runOnMachines gives the members machineIDs, in their order.
+func runOnMachines(t *testing.T, machineIDs []uint64, script func(f *leasedFleet)) {
 	runScenario(t, threePartitions, func(c *cluster) {
 		c.operator.commitValues("a1=old", "a2=old", "a7=old")
 		f := &leasedFleet{}
-		f.replicaFleet = c.openReplicaFleet(ledger.WithReadLeases(readLeaseDuration), func(settings *config.Config) {
-			stoppedAt := new(atomic.Pointer[time.Time])
-			f.stoppedAt, settings.MinLeasedReadCount = append(f.stoppedAt, stoppedAt), 1
-			settings.GetElapsedTime = func(since time.Time) time.Duration {
-				if end := stoppedAt.Load(); end != nil {
-					return max(end.Sub(since), 0)
-				}
-				return time.Since(since)
-			}
+		f.replicaFleet = c.openReplicaFleet(func(settings *config.Config) {
+			f.configureMember(settings, machineIDs[len(f.clocks)])
 		})
 		f.readUntilLeased(f.caller, "a1", "a7")
 		script(f)
 	})
 }
 
+func (f *leasedFleet) configureMember(settings *config.Config, machineID uint64) {
+	stoppedAt := new(atomic.Pointer[time.Time])
+	f.clocks = append(f.clocks, machineClock{machineID, stoppedAt})
+	settings.ClockID, settings.ReadLeaseDuration, settings.MinLeasedReadCount = machineID, readLeaseDuration, 1
+	settings.GetElapsedTime = func(since time.Time) time.Duration {
+		if end := stoppedAt.Load(); end != nil {
+			return max(end.Sub(since), 0)
+		}
+		return time.Since(since) * time.Duration(100-f.slowdownPercent.Load()) / 100
+	}
+	settings.GetWallTime = func() time.Time { return time.Now().Add(time.Duration(f.wallOffset.Load())) }
+}
+
+// getOptions returns those of a further member on the machine machineID.
+func (f *leasedFleet) getOptions(machineID uint64) []ledger.Option {
+	return []ledger.Option{withFixedSlices, func(settings *config.Config) { f.configureMember(settings, machineID) }}
+}
+
+// suspendHolder keeps the owner from noticing a revocation.
+func (f *leasedFleet) suspendHolder() {
+	time.AfterFunc(2*readLeaseDuration, f.owner.SuspendRequests(f.matchHead(scenario.MethodGet, "a")).ReleaseRequests)
+}
+
+// stopClock stops the clock of all members on the machine of m.
 func (f *leasedFleet) stopClock(m *member) {
-	for index := range f.members {
-		if f.members[index] == m {
-			f.stoppedAt[index].Store(new(time.Now()))
+	for _, clock := range f.clocks {
+		if clock.machineID == m.getResolver().Settings.ClockID {
+			clock.stoppedAt.Store(new(time.Now()))
 		}
 	}
 }
@@ -134,9 +164,6 @@ func TestLeasedReadSeesFlipOfIntent(t *testing.T) {
 // Each fault leaves a member that could answer from its memory, and is followed by a commit.
 func TestNoLeasedReadIsStaleAfterFault(t *testing.T) {
 	const pair = "a1=new"
-	suspendHolder := func(f *leasedFleet) {
-		time.AfterFunc(2*readLeaseDuration, f.owner.SuspendRequests(f.matchHead(scenario.MethodGet, "a")).ReleaseRequests)
-	}
 	for name, commitAfterFault := range map[string]func(f *leasedFleet){
 		"store-only writer": func(f *leasedFleet) { f.operator.commitValues(pair) },
 		"replica is cut off": func(f *leasedFleet) {
@@ -144,17 +171,17 @@ func TestNoLeasedReadIsStaleAfterFault(t *testing.T) {
 			f.owner.commitValues(pair)
 		},
 		"holder misses its revocation": func(f *leasedFleet) {
-			suspendHolder(f)
+			f.suspendHolder()
 			f.operator.commitValues(pair)
 		},
 		"holder without replicas misses its revocation": func(f *leasedFleet) {
 			f.removeSlices()
 			f.readUntilLeased(f.caller, "a1")
-			suspendHolder(f)
+			f.suspendHolder()
 			f.operator.commitValues(pair)
 		},
 		"successor has a shorter duration": func(f *leasedFleet) {
-			suspendHolder(f)
+			f.suspendHolder()
 			f.openInstance(ledger.WithReadLeases(config.MinReadLeaseDuration)).commitValues(pair)
 		},
 		"holder is killed": func(f *leasedFleet) {
@@ -192,7 +219,7 @@ func TestNoLeasedReadIsStaleAfterFault(t *testing.T) {
 		},
 		"holder's clock stops": func(f *leasedFleet) {
 			f.stopClock(f.owner)
-			suspendHolder(f)
+			f.suspendHolder()
 			f.operator.commitValues(pair)
 		},
 	} {

@@ -27,7 +27,12 @@ func (s *simulation) getReadLeaseOption(instanceIndex int) ledger.Option {
 	if !s.usesReadLeases() {
 		return ledger.WithReadLeases(0)
 	}
-	return workload.WithEagerReadLeases(workload.DrawElement(r, config.RecommendedReadLeaseDuration, time.Second, time.Second, 2*time.Second))
+	withLeases := workload.WithEagerReadLeases(workload.DrawElement(r, config.RecommendedReadLeaseDuration, time.Second, time.Second, 2*time.Second))
+	return func(c *config.Config) {
+		if withLeases(c); s.faults.maxClockOffset == 0 { // Pairs of instances then share a machine. Otherwise all do.
+			c.ClockID = uint64(1 + instanceIndex/2)
+		}
+	}
 }
 
 // recordStoredVersions sees each head at the instant at which it is stored.

@@ -88,6 +88,19 @@ func (t *Topology) iteratePeers(current *view, startIndex int) iter.Seq[MemberID
 	}
 }
 
+// IterateOtherWorkers yields the other workers of the roster, whatever their health, in order of ID from the one after this instance.
+func (t *Topology) IterateOtherWorkers() iter.Seq[MemberID] {
+	ids := t.view.Load().ids
+	startIndex, _ := slices.BinarySearch(ids, t.self.ID)
+	return func(yield func(MemberID) bool) {
+		for offset := range ids {
+			if id := ids[(startIndex+offset)%len(ids)]; id != t.self.ID && id.IsWorker() && !yield(id) {
+				return
+			}
+		}
+	}
+}
+
 func (t *Topology) iterateRandomPeers() iter.Seq[MemberID] {
 	current := t.view.Load()
 	return t.iteratePeers(current, int(t.Settings.GetRandom()%uint64(max(len(current.ids), 1))))

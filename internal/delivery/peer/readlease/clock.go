@@ -11,7 +11,7 @@ import (
 )
 
 // A paused virtual machine can resume with a clock that has not counted the pause. Each request that may use a lease
-// therefore has a ClockCheck, in which another member's clock has measured an interval that contains the lease's age.
+// therefore has a ClockCheck, in which another machine's clock has measured an interval that contains the lease's age.
 
 // readingInterval is between two readings of a member's clock. After a pause, its leases are unused for up to twice as long.
 const readingInterval = 5 * time.Second
@@ -35,10 +35,10 @@ func GetClockCheck(d *codec.Decoder) ClockCheck {
 	return ClockCheck{mesh.MemberID(d.GetUint()), time.Duration(d.GetInt()), time.Duration(d.GetInt())}
 }
 
-// reading is the result of a call that was sent at sentAt. ownTime is the caller's clock at its end.
+// reading is the result of a call that lasted from sentAt to receivedAt on the caller's clock.
 type reading struct {
-	memberTime, ownTime time.Duration
-	sentAt              time.Time
+	machineID                      uint64
+	memberTime, sentAt, receivedAt time.Duration
 }
 
 // memberClock has two readings, because a check is valid only for a lease that was renewed after its reading.
@@ -52,6 +52,7 @@ func (s *Service) getOwnTime() time.Duration { return s.Settings.GetElapsedTime(
 
 // ServeClock serves MethodReadClock.
 func (s *Service) ServeClock(_ context.Context, d *codec.Decoder, e *codec.Encoder) error {
+	e.PutUint(s.machineID)
 	e.PutInt(int64(s.getOwnTime()))
 	return d.FinishDecoding()
 }
@@ -60,13 +61,13 @@ func (s *Service) ServeClock(_ context.Context, d *codec.Decoder, e *codec.Encod
 func (s *Service) readClock(ctx context.Context, member mesh.MemberID) *reading {
 	ctx, cancel := context.WithTimeout(overload.WithPriority(ctx, overload.PriorityRead), s.Settings.ReadLeaseDuration/4)
 	defer cancel()
-	sentAt := time.Now()
+	sentAt := s.getOwnTime()
 	d, err := s.host.CallMember(ctx, member, MethodReadClock, nil)
 	if err != nil {
 		return nil
 	}
-	if memberTime := time.Duration(d.GetInt()); d.FinishDecoding() == nil {
-		return &reading{memberTime, s.getOwnTime(), sentAt}
+	if result := (&reading{d.GetUint(), time.Duration(d.GetInt()), sentAt, s.getOwnTime()}); d.FinishDecoding() == nil {
+		return result
 	}
 	return nil
 }
@@ -92,18 +93,32 @@ func (s *Service) findReading(member mesh.MemberID) *reading {
 	return c.earlier
 }
 
-// MakeClockCheck returns the check for a call to the owner of unit. If that is this instance, it calls another member.
+// MakeClockCheck returns the check for a call to the owner of unit. If that shares the machine of this instance, it calls a witness.
 func (s *Service) MakeClockCheck(ctx context.Context, unit uint64) ClockCheck {
 	member, found := s.mesh.FindOwner(unit)
-	if found && member != s.mesh.GetSelf() {
-		if first := s.findReading(member); first != nil {
-			return ClockCheck{member, first.memberTime, s.Settings.GetElapsedTime(first.sentAt)}
+	if !found {
+		return ClockCheck{}
+	}
+	first := s.findReading(member)
+	if first == nil {
+		return ClockCheck{}
+	}
+	if first.machineID == s.machineID {
+		if witness := s.findWitness(); witness != s.mesh.GetSelf() {
+			return s.checkWithWitness(ctx, member, first, witness)
 		}
-	} else if witness, hasWitness := s.mesh.FindAlternate(unit); found && hasWitness && witness != member {
-		if first := s.findReading(witness); first != nil {
-			if last := s.readClock(ctx, witness); last != nil {
-				return ClockCheck{member, first.ownTime, last.memberTime - first.memberTime}
-			}
+	}
+	return ClockCheck{member, first.memberTime, s.getOwnTime() - first.sentAt}
+}
+
+// checkWithWitness measures the interval on the clock of witness. That starts at its earlier reading, which local converts to the clock of member.
+func (s *Service) checkWithWitness(ctx context.Context, member mesh.MemberID, local *reading, witness mesh.MemberID) ClockCheck {
+	if witness == 0 {
+		return ClockCheck{}
+	}
+	if first := s.findReading(witness); first != nil {
+		if last := s.readClock(ctx, witness); last != nil {
+			return ClockCheck{member, local.memberTime + first.receivedAt - local.sentAt, last.memberTime - first.memberTime}
 		}
 	}
 	return ClockCheck{}

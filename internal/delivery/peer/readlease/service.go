@@ -4,16 +4,18 @@
 //   - A PUT that changes a key is sent only when each unexpired lease and sub-lease on that key has its Invalidation, or has ended.
 //   - A lease lasts for its Duration from the start of the last store request that has returned it unrevoked.
 //   - A sub-lease ends no later than the lease that granted it would without a renewal.
-//   - A lease is used only if the clocks of two members show that it has not expired.
+//   - A lease is used only if the clocks of two machines show that it has not expired, unless all workers are on one.
 package readlease
 
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	lru "github.com/hashicorp/golang-lru/v2"
 
+	"github.com/nuvola-fleet/ledger/internal/base/atomicmax"
 	"github.com/nuvola-fleet/ledger/internal/base/instance"
 	"github.com/nuvola-fleet/ledger/internal/delivery"
 	"github.com/nuvola-fleet/ledger/internal/delivery/peer/mesh"
@@ -51,19 +53,24 @@ type Service struct {
 	mesh *mesh.Mesh
 	host Host
 	// origin is the zero of the clock that the instance reports.
-	origin time.Time
+	origin    time.Time
+	machineID uint64
 
 	// leases has each *heldLease by start key. One is removed only after it has ended.
 	leases  sync.Map
 	demands *lru.Cache[string, *demand]
 	clocks  *lru.Cache[mesh.MemberID, *memberClock]
 	// lateMembers has the time of each member's last late acknowledgement.
-	lateMembers *lru.Cache[mesh.MemberID, time.Time]
+	lateMembers   *lru.Cache[mesh.MemberID, time.Time]
+	witnessSearch witnessSearch
+	// subLeaseEnd is the time since origin by which each sub-lease of this instance has expired at its holder.
+	subLeaseEnd atomicmax.Uint64
+	isClosing   atomic.Bool
 }
 
 // NewService returns a Service that holds no lease.
-func NewService(services instance.Services, members *mesh.Mesh, host Host) *Service {
-	s := &Service{Services: services, mesh: members, host: host, origin: time.Now()}
+func NewService(services instance.Services, members *mesh.Mesh, host Host, machineID uint64) *Service {
+	s := &Service{Services: services, mesh: members, host: host, origin: time.Now(), machineID: machineID}
 	// New fails only for a size below 1.
 	s.demands, _ = lru.New[string, *demand](maxRecordCount)
 	s.clocks, _ = lru.New[mesh.MemberID, *memberClock](maxRecordCount)

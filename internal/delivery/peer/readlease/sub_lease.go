@@ -1,10 +1,12 @@
 package readlease
 
 import (
+	"context"
 	"slices"
 	"sync"
 	"time"
 
+	"github.com/nuvola-fleet/ledger/internal/base/background"
 	"github.com/nuvola-fleet/ledger/internal/format/codec"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
 )
@@ -91,6 +93,17 @@ func (l *SubLease) ReceiveInvalidation(d *codec.Decoder) error {
 	return nil
 }
 
+// RecordGrant delays WaitForSubLeases. It follows each reply to a Renewal.
+func (s *Service) RecordGrant(grant Grant) {
+	s.subLeaseEnd.RaiseValue(uint64(time.Since(s.origin) + AddDriftMargin(max(grant.duration, 0))))
+}
+
+// WaitForSubLeases stops their renewal, and returns once they have expired. A closed member acknowledges no invalidation, which would delay a PUT.
+func (s *Service) WaitForSubLeases(ctx context.Context) {
+	s.isClosing.Store(true)
+	_ = background.SleepFor(ctx, time.Duration(s.subLeaseEnd.GetValue())-time.Since(s.origin)) // Close reports the error of ctx.
+}
+
 // Advice is what a replica should do about its sub-lease.
 type Advice int
 
@@ -104,6 +117,9 @@ const (
 
 // CheckSubLease returns a Permit for a read of keys, unless l has expired.
 func (s *Service) CheckSubLease(l *SubLease, keys keyrange.Range, check ClockCheck) (permit Permit, isValid bool, advice Advice) {
+	if s.isClosing.Load() {
+		return Permit{}, false, KeepSubLease
+	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	now, fullDuration := time.Now(), s.Settings.ReadLeaseDuration
