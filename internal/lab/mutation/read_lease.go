@@ -5,6 +5,7 @@ const (
 	leaseClockFile    = peerPackage + "/readlease/clock.go"
 	leaseWitnessFile  = peerPackage + "/readlease/witness.go"
 	leaseMachineTest  = "TestStoppedClockOfSharedMachineGivesNoStaleRead"
+	leaseScriptTest   = "TestScriptedWriteBesideIsolatedLeaseHolders"
 	leaseFaultsTest   = "TestNoLeasedReadIsStaleAfterFault"
 	leaseOrderingTest = "TestPutIsNotSentBeforeInvalidationIsAcknowledged"
 )
@@ -20,9 +21,9 @@ var readLeaseMutations = []Mutation{
 	{"lease-misses-invalidation", scenarios, "TestLeasedReadWaitsForNoStoreRequestAtAnyMember", []Edit{missedInvalidation}},
 	{"lease-invalidates-beside-put", scenarios, leaseOrderingTest, []Edit{invalidationBesidePut}},
 	{"lease-revocation-skips-wait", scenarios, leaseFaultsTest, []Edit{skippedExpiryWait}},
-	{"simulated-lease-misses-invalidation", "internal/lab/sim", "TestReadLeases", []Edit{missedInvalidation}},
-	{"simulated-lease-invalidates-beside-put", "internal/lab/sim", "TestReadLeases", []Edit{invalidationBesidePut}},
-	{"simulated-lease-revocation-skips-wait", "internal/lab/sim", "TestReadLeases", []Edit{skippedExpiryWait}},
+	{"simulated-lease-misses-invalidation", "internal/lab/sim", leaseScriptTest, []Edit{missedInvalidation}},
+	{"simulated-lease-invalidates-beside-put", "internal/lab/sim", leaseScriptTest, []Edit{invalidationBesidePut}},
+	{"simulated-lease-revocation-skips-wait", "internal/lab/sim", leaseScriptTest, []Edit{skippedExpiryWait}},
 	{"lease-ends-without-its-sub-leases", scenarios, leaseFaultsTest, []Edit{
 		{leaseHolderFile, `sendInvalidationsLocked(Invalidation{}, true)`, `sendInvalidationsLocked(Invalidation{}, false)`},
 	}},

@@ -131,16 +131,21 @@ func TestStepOfWallClockExtendsNoLease(t *testing.T) {
 	})
 }
 
-// All members share a clock that is 8% slow, so only the writer's margin protects the reads.
+// All members share a clock that is 9% slow, so only the writer's margin protects the reads.
 func TestWriterWaitsForLeaseOnSlowClock(t *testing.T) {
 	runOnMachines(t, []uint64{1, 1, 1, 1, 1}, func(f *leasedFleet) {
 		f.removeSlices()
-		f.slowdownPercent.Store(8)
+		f.slowdownPercent.Store(9)
+		start := f.loadHead("a").Keys.Start
 		f.readUntilLeased(f.owner, "a1")
-		_, err := f.owner.getResolver().Partitions.LoadHeadByStart(f.t.Context(), f.loadHead("a").Keys.Start) // It renews the lease.
+		revocation := f.operator.SuspendRequests(f.matchHead(scenario.MethodPut, "a"))
+		commit := f.operator.startTransaction(putValues("a1=new"))
+		f.waitForMatch(revocation)
+		_, err := f.owner.getResolver().Partitions.LoadHeadByStart(f.t.Context(), start) // It renews the lease.
 		requireNoError(f.t, err)
 		f.suspendHolder()
-		f.operator.commitValues("a1=new")
+		revocation.ReleaseRequests()
+		commit.requireCommit()
 		f.owner.requireValues("a1=new")
 	})
 }

@@ -1,6 +1,15 @@
 package sim
 
-import "testing"
+import (
+	"context"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/nuvola-fleet/ledger"
+	"github.com/nuvola-fleet/ledger/internal/base/config"
+	"github.com/nuvola-fleet/ledger/internal/lab/sim/workload"
+)
 
 // TestReadLeases is TestSimulation with read leases.
 func TestReadLeases(t *testing.T) {
@@ -10,4 +19,36 @@ func TestReadLeases(t *testing.T) {
 // TestRemovalsWithReadLeases is TestRemovals with read leases. It runs half of the seeds.
 func TestRemovalsWithReadLeases(t *testing.T) {
 	runRemovalSeeds(t, readLeaseSeedFlag+baseRemovalSeed, 2, "library/read_lease:used", "removal/erase/ok")
+}
+
+// Each member in turn loses its peers, and then it or another one writes the key that all poll.
+func TestScriptedWriteBesideIsolatedLeaseHolders(t *testing.T) {
+	const leaseDuration, pollInterval = 3 * time.Second, 200 * time.Millisecond
+	s := newScriptedSimulation(workload.WithEagerReadLeases(leaseDuration), func(c *config.Config) {
+		c.ClockID, c.MinReplicaReadRate, c.SlicePlanInterval = 1, 0.01, time.Second
+	})
+	s.seed, s.fleet = s.seed|readLeaseSeedFlag, workload.FleetPeers
+	ctx, r := context.Background(), workload.NewRandom(s.seed, streamPolls)
+	putKey := func(p *process) {
+		if _, err := p.db.RunTransaction(ctx, func(tx *ledger.Tx) error { tx.PutValue("polled", nil); return nil }); err != nil {
+			t.Error(err)
+		}
+	}
+	synctest.Test(t, func(*testing.T) {
+		s.runPhases(func() {
+			s.waitUntilJoined()
+			putKey(s.getProcess(0))
+			for round := range 2 * s.instanceCount {
+				for startedAt := time.Now(); time.Since(startedAt) < 8*leaseDuration; time.Sleep(pollInterval) {
+					s.getProcess(r.IntN(s.instanceCount)).pollRecentKey(ctx, r)
+				}
+				isolated := s.getProcess(round / 2)
+				isolated.node.SetCut(true, true)
+				putKey(s.getProcess((round/2 + round%2) % s.instanceCount))
+				isolated.pollRecentKey(ctx, r)
+				isolated.node.SetCut(false, false)
+			}
+		}, func(*process) {})
+	})
+	requireNoViolation(t, s)
 }
