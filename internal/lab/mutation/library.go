@@ -106,8 +106,7 @@ var libraryMutations = []Mutation{
 		{"internal/partition/writer/machine/batch.go", `!outcome.Rejection.IsTransient() ||`, `true ||`},
 	}},
 	{"early-commit-does-not-wait", scenarios, "TestEarlyCommitWaitsForItsPrewrite", []Edit{
-		{"internal/delivery/outbox/conditional.go", `participant.Head.FindResult(prerequisite.RequestID); result != nil`, `cmp.Or(participant.Head.FindResult(prerequisite.RequestID), &head.Result{}); true`},
-		{"internal/delivery/outbox/conditional.go", `import (`, `import ("cmp"`},
+		{"internal/delivery/outbox/conditional.go", `participant.Head.FindResult(prerequisite.RequestID); result != nil {`, `participant.Head.FindResult(prerequisite.RequestID); true { if result == nil { result = &head.Result{} }`},
 	}},
 	{"early-commit-ignores-rejection", scenarios, "TestEarlyCommitDoesNotApplyAfterRejectedPrewrite", []Edit{
 		{"internal/delivery/outbox/conditional.go", `result.Rejection.Reason == head.ReasonNone`, `true`},

@@ -121,8 +121,7 @@ var modelMutations = []Mutation{
 		{"internal/read/validate.go", `Revision: p.view.Revision`, `Revision: p.view.MaxCommitTimestamp`},
 	}},
 	{"status-lookup-ignores-range", scenarios, "TestStatusIsReadFromHeadThatOwnsPrimaryKeyNow", []Edit{
-		{"internal/conflict/status.go", `view, err := r.Partitions.LoadExtent(ctx, head.Extent{Keys: keyrange.ForKey(attempt.PrimaryKey), Attempt: attempt}, freshness)`, `start, _ := r.Partitions.Directory.FindStart(ctx, directory.Position{Key: attempt.PrimaryKey}); view, err := r.Partitions.LoadHead(ctx, start, freshness)`},
-		{"internal/conflict/status.go", `import (`, `import ("github.com/nuvola-fleet/ledger/internal/partition/directory"`},
+		{"internal/conflict/status.go", `view, err := r.Partitions.LoadExtent(ctx, head.Extent{Keys: keyrange.ForKey(attempt.PrimaryKey), Attempt: attempt}, freshness)`, `view, err := r.Partitions.LoadHead(ctx, r.Partitions.Directory.FindKnownStart(keyrange.ForKey(attempt.PrimaryKey).Start), freshness)`},
 	}},
 	{"apply-part-of-spanning-request", scenarios, "TestRequestThatSpansSplitIsRefusedWhole", []Edit{
 		{"internal/format/head/apply.go", `!h.Keys.ContainsRange(r.Span)`, `false`},

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/nuvola-fleet/ledger"
+	"github.com/nuvola-fleet/ledger/internal/base/config"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/lab/scenario"
 	"github.com/nuvola-fleet/ledger/internal/read"
@@ -377,6 +378,8 @@ func (c *cluster) startMeasuringIntents(keys ...string) (stopMeasuring func() (m
 }
 
 func TestReadOfBusyHeadsStoresShortBarriers(t *testing.T) {
+	// A move to another group of combiners delays a commit by several round trips, with or without barriers.
+	withOneGroup := func(c *config.Config) { c.GroupRate = 200 }
 	runScenario(t, threePartitions, func(c *cluster) {
 		stopMeasuring := c.startMeasuringIntents("a", "b", "c")
 		reader, stopWriters := c.openInstance(), c.startBusyWriters("a", "b", "c")
@@ -387,10 +390,10 @@ func TestReadOfBusyHeadsStoresShortBarriers(t *testing.T) {
 		reader.readInTurn([]string{"a", "b", "c"}, func(int) { time.Sleep(400 * time.Millisecond) })
 		requireEqual(c.t, "barrierReadCount", reader.getCounter("retries:snapshot"), 2)
 		// Without a reader, the slowest commit takes 8 to 10 round trips.
-		requireAtMost(c.t, "maxCommitLatency", stopWriters(), reader.getResolver().Settings.IntentExpiry*3/4)
+		requireAtMost(c.t, "maxCommitLatency", stopWriters(), 13*scenario.RoundTrip)
 		requireAtMost(c.t, "maxLockLifetime", stopMeasuring(), 10*scenario.RoundTrip)
 		requireEqual(c.t, "intentCount", c.countIntents(), 0)
-	}, withCombining)
+	}, withCombining, withOneGroup)
 }
 
 // The heads of b and c change constantly, but not in the ranges that are read.

@@ -1,0 +1,36 @@
+# Chance failures and the duration of CI
+
+## Problem
+
+`.ci/run` failed twice on unchanged code, and took 17.6 minutes on 32 idle cores. Goroutine order is not deterministic in a `synctest` bubble, so every
+statistic in a test is a random variable. With 2,150 tests in three builds and 600 mutations, a rate of 1 in 300 in a few of them is enough.
+
+## Mutations
+
+Nine mutations named a batch of simulation seeds, and one survived.
+
+| Option | Result |
+| --- | --- |
+| More seeds until one fails | Not built. It lowers the rate of a miss without bounding it, and each change of the library moves that rate |
+| The runtime overlay of `scripts/build-simulation.sh` | Not built. A batch would replay, but whether it detects a mutation would still change with every commit |
+| A script per mutation | Chosen. Each failed in 40 of 40 runs, in 0.01 to 0.3 s instead of 15 to 100 s |
+
+Six of the nine exist to show that the simulation's clients can detect a fault. Their scripts therefore use those clients and their checks, with the random faults off.
+The first script for a superseded tombstone passed on its mutation: the suspended compaction had planned its step before the key was written again.
+
+## Tests
+
+| Test | Finding | Now |
+| --- | --- | --- |
+| `TestStoreOnlyModeNeedsMoreStoreCapacityThanPeerMode`: 25% of the publishes succeeded, expected 40% | No regression. Version 0.4 has a median of 75% and a minimum of 46% in 190 runs, and this version 75% and 48%. The window had 4 s and 118 calls, and the calls in flight fail together. In runs of 36 s, both versions have single windows near 50% between windows of 75%. The 25%, with 22 unknown outcomes, did not recur in 490 runs | 55% in a window of 24 s. 30 runs have 70 to 79% |
+| `TestReadOfBusyHeadsStoresShortBarriers`: a commit took 798 ms, expected 750 | 13 of 90 runs exceed 550 ms. The wrong guess was the barriers: most slow commits start after their removal. A trace showed their head moving to another group of combiners | One group. 120 runs stay below 550 ms, and the bound is 650 ms |
+| `TestAuditOfMixedFleetHasNoViolation` | Found by reading: a slow start could use up the 4 s before a required kind of round | Each kind runs at least once |
+
+## Duration
+
+The steps took 18,000 s of CPU time, which is 9.4 minutes on 32 cores. The race tests took 8,500 s of that, in four shards per package, and the longest shard took 776 s on one core.
+
+- The race tests now run in shards of five from one queue, and the simulation divides its seeds among workers there too.
+- Three sequences of steps overlap, instead of three stages that each waited for their slowest package.
+- The mutations use the ordinary build cache, and all share one build. Their own cache compiled the module a further time.
+- `nice` for the race tests was rejected: it would starve those that use real time.
