@@ -243,7 +243,7 @@ var removalMutations = []Mutation{
 	{"restore-keeps-erased-start-keys", removalTests, "TestRestoreReturnsNoErasedStartKey", []Edit{
 		{"admin/backup_plan.go", `p.Parts[index].StartsPartition = false`, ``},
 	}},
-	{"instance-publishes-erased-start-key", removalTests, "TestSplitElsewherePublishesNoErasedStartKey", []Edit{
+	{"instance-publishes-erased-start-key", "internal/partition/directory", "TestPublisherOmitsStartThatAnotherInstanceHasErased", []Edit{
 		{"internal/partition/directory/erase.go", `stored.revision < owner.stored.revision`, `true`},
 	}},
 	{"merge-drops-range-deletions", scenarios, "TestMergeKeepsRangeDeletionOfUpperHead", []Edit{

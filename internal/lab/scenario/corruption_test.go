@@ -24,16 +24,19 @@ const versionOffset, kindOffset, checksumSize = 2, 3, 4
 
 func (c *cluster) readAllObjects() map[string][]byte {
 	c.t.Helper()
-	page, err := c.store.ListObjects(c.t.Context(), "", "")
-	requireNoError(c.t, err)
-	requireEqual(c.t, "NextToken", page.NextToken, "")
 	bodies := map[string][]byte{}
-	for _, info := range page.Objects {
-		object, err := c.store.GetObject(c.t.Context(), info.Name, objectstore.NoETag)
+	for token := ""; ; {
+		page, err := c.store.ListObjects(c.t.Context(), "", token)
 		requireNoError(c.t, err)
-		bodies[info.Name] = object.Body
+		for _, info := range page.Objects {
+			object, err := c.store.GetObject(c.t.Context(), info.Name, objectstore.NoETag)
+			requireNoError(c.t, err)
+			bodies[info.Name] = object.Body
+		}
+		if token = page.NextToken; token == "" {
+			return bodies
+		}
 	}
-	return bodies
 }
 
 // newClusterFrom returns a cluster without instances. A nil body is a missing object.
