@@ -16,6 +16,28 @@ Commit `6a0a89f` has the fixes of the wrong answers and the data loss that were 
 placement by load, read replicas and the layout rule, and is the start of the speed comparisons for those. It already has the first
 fix of the split through an org's idempotency records, and a bounded peer server. The last leaks of erased values were fixed after it.
 
+## The corrected version 0.5
+
+Commit `9278ebcd` writes format 3, and has the fixes of the losses and wrong answers that were known in version 0.4, `94799d98`.
+It also fixes a listing across a replica's slice of one key, which version 0.4 has too and which only the simulation of read leases reached.
+`ledger demo` passed on it in both modes.
+
+It is not free of speed work. [Copies of PUTs](put-copies.md) began at `8a538351`, when no wrong answer was known, and three were found afterwards.
+A loss in a promotion and two wrong answers of imports and cancellations were found within minutes after `9278ebcd`.
+
+`ledger bench fleet --scale 0.1 --api table --duration 15s` alternated three times on an idle machine with 32 AMD EPYC cores, with a warm-up
+of 30 s in peer mode and 10 s in store-only mode. No run had a violation, and every call was answered. Times are in ms.
+
+| Figure | Peer mode, `94799d98` | `9278ebcd` | Store-only, `94799d98` | `9278ebcd` |
+| --- | --- | --- | --- | --- |
+| `publish` p50 | 167, 167, 168 | 126, 123, 124 | 182, 180, 180 | 181, 181, 181 |
+| `publish` p99 | 270, 268, 273 | 204, 205, 202 | 338, 340, 336 | 343, 345, 341 |
+| `poll` p99 | 113, 111, 113 | 107, 106, 106 | 138, 138, 138 | 137, 138, 139 |
+| Second page of a listing, p99 | 117, 92, 92 | **188, 202, 165** | 157, 157, 161 | 168, 160, 158 |
+| CPU per operation, µs | 1,113, 925, 956 | 1,031, 959, 951 | 1,238, 1,131, 1,161 | 1,235, 1,232, 1,164 |
+| Memory, MiB | 184, 182, 189 | 210, 206, 212 | 182, 181, 180 | 186, 187, 188 |
+| Thousands of $ per month | 54.2, 54.1, 53.9 | 59.2, 59.8, 58.1 | 351, 350, 349 | 351, 351, 350 |
+
 ## Against `71252f5`
 
 `ledger bench fleet --scale 0.1 --duration 40s` ran three times at each commit, alternately, on an otherwise idle machine with
