@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/nuvola-fleet/ledger"
+	"github.com/nuvola-fleet/ledger/internal/catalog"
 	"github.com/nuvola-fleet/ledger/internal/lab/checker"
 	"github.com/nuvola-fleet/ledger/internal/lab/sim/workload"
 	"github.com/nuvola-fleet/ledger/table"
@@ -48,7 +49,7 @@ func loadAccount(ctx context.Context, db *ledger.DB, tenant string) (state accou
 		for _, record := range tokens {
 			state.tokens[record.Key.Number] = record.Value
 		}
-		return nil
+		return compareSizes(tx, query, tokenSizes, tenant)
 	})
 	return state, err
 }
@@ -70,18 +71,26 @@ func (c *deletionTenant) getNextID() string {
 	return fmt.Sprint(c.name, "-", c.lastNumber)
 }
 
+// drawSize returns sizes that often cancel each other.
+func (c *deletionTenant) drawSize() int64 { return int64(c.random.DrawInt(-2, 2)) << 40 }
+
 func (c *deletionTenant) runCalls() {
 	steps := []func() bool{c.putTokens, c.putTokens, c.renewDueToken, c.renewDueToken, c.deleteTokens, c.deleteItems}
 	if c.isRemovable {
-		steps = append(steps, c.restoreParent, c.eraseParent)
+		steps = append(steps, c.restoreParent, c.restoreParent, c.eraseParent, c.eraseToken)
 	}
 	for index, isRunning := 0, c.putTokens(); index < deletionCallCount && isRunning; index++ {
 		// The boundary lies inside the ranges that the tenant deletes, or between its collections.
 		collection := workload.DrawElement(c.random, "items", "tokens")
 		key, _ := tuple.EncodeTuple(tuple.Tuple{collection, c.random.IntN(max(c.lastNumber, deletionRecordCount))}) // Both types are supported.
 		prefix, _ := accounts.GetKeyPrefix(c.name)                                                                  // Every string is a parent.
+		splitKey := "t" + prefix + "r" + key
+		if c.random.DrawBool(0.3) { // Or between two totals.
+			const indexCount = 5
+			splitKey = catalog.GetEntryPrefix(uint64(c.random.DrawInt(1, indexCount)))
+		}
 		kind := workload.DrawElement(c.random, checker.KindSplit, checker.KindSplit, checker.KindMerge)
-		request := &checker.Request{Kind: kind, SplitKey: "t" + prefix + "r" + key, IsExactSplit: kind == checker.KindSplit, ID: c.random.IntN(1000), Timeout: layoutTimeout}
+		request := &checker.Request{Kind: kind, SplitKey: splitKey, IsExactSplit: kind == checker.KindSplit, ID: c.random.IntN(1000), Timeout: layoutTimeout}
 		if response := c.run.ExecuteRequest(c.random.IntN(c.run.instanceCount), request); response.Status == checker.StatusUnexpectedError {
 			c.reportViolation("%s: %s", kind, response.Error)
 		}
@@ -109,7 +118,7 @@ func (c *deletionTenant) putTokens() bool {
 	next, written := c.state.cloneState(), map[int]expiringToken{}
 	for range c.random.DrawInt(1, deletionRecordCount) {
 		lifetime := workload.DrawElement(c.random, c.random.DrawDuration(time.Second, 20*time.Second), 20*time.Minute)
-		written[c.random.IntN(deletionRecordCount)] = expiringToken{c.getNextID(), time.Now().Add(lifetime).UTC()}
+		written[c.random.IntN(deletionRecordCount)] = expiringToken{c.getNextID(), time.Now().Add(lifetime).UTC(), c.drawSize()}
 	}
 	maps.Copy(next.tokens, written)
 	next.itemCount++
@@ -136,7 +145,7 @@ func (c *deletionTenant) renewDueToken() bool {
 	}
 	number := numbers[0]
 	time.Sleep(time.Until(next.tokens[number].ExpiresAt) + c.random.DrawDuration(time.Millisecond, 1500*time.Millisecond) - 300*time.Millisecond)
-	next.tokens[number] = expiringToken{c.getNextID(), time.Now().Add(20 * time.Minute).UTC()}
+	next.tokens[number] = expiringToken{c.getNextID(), time.Now().Add(20 * time.Minute).UTC(), c.drawSize()}
 	return c.commitWrites("renew", next, func(tx *ledger.Tx) { accountTokens.PutRecord(tx, tenantKey{c.name, number}, next.tokens[number]) })
 }
 
@@ -207,6 +216,15 @@ func (c *deletionTenant) eraseParent() bool {
 	c.state, c.snapshots = accountState{tokens: map[int]expiringToken{}}, nil
 	return c.runJob("erase_parent", func(ctx context.Context, db *ledger.DB, jobID string) error {
 		return accounts.EraseParent(ctx, db, c.name, ledger.WithJobID(jobID))
+	})
+}
+
+func (c *deletionTenant) eraseToken() bool {
+	number := c.random.IntN(deletionRecordCount)
+	c.state, c.snapshots = c.state.cloneState(), nil
+	delete(c.state.tokens, number)
+	return c.runJob("erase_record", func(ctx context.Context, db *ledger.DB, jobID string) error {
+		return accountTokens.EraseRecord(ctx, db, tenantKey{c.name, number}, ledger.WithJobID(jobID))
 	})
 }
 

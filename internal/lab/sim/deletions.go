@@ -2,6 +2,7 @@ package sim
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -31,6 +32,7 @@ const (
 type expiringToken struct {
 	Secret    string
 	ExpiresAt time.Time
+	Size      int64
 }
 
 var (
@@ -39,6 +41,8 @@ var (
 	_              = table.DeclareUniqueIndex[string](accountTokens, "secret", table.OnField("Secret"))
 	tokensByExpiry = table.DeclareIndex[time.Time](accountTokens, "expiry", table.OnField("ExpiresAt"))
 	tokenCounts    = table.DeclareCount[string](accountTokens, "count", table.OnKeyField("Tenant"))
+	tokenSizes     = table.DeclareSum[string](accountTokens, "size", "Size", table.OnKeyField("Tenant"))
+	allTokenSizes  = table.DeclareSum[struct{}](accountTokens, "all-sizes", "Size")
 	// Each transaction adds one item to all of these three, or deletes all their items.
 	accountItems  = table.NewTable[tenantKey, int]("items", table.InGroup(accounts))
 	accountEvents = table.NewLog[string, int]("events", table.InGroup(accounts))
@@ -112,8 +116,24 @@ func checkAccounts(ctx context.Context, db *ledger.DB) error {
 	if err != nil || report.FaultCount > 0 {
 		return errors.Join(err, fmt.Errorf("verification of indexes: %+v", report))
 	}
-	_, err = loadAccount(ctx, db, "t0")
-	return err
+	if _, err = loadAccount(ctx, db, "t0"); err != nil {
+		return err
+	}
+	return db.RunReadTransaction(ctx, func(tx *ledger.ReadTx) error { return compareSizes(tx, table.Query{}, allTokenSizes, struct{}{}) })
+}
+
+// compareSizes returns an error unless the total of value in sum is that of the tokens in query.
+func compareSizes[I any](tx *ledger.ReadTx, query table.Query, sum *table.Aggregate[I], value I) error {
+	tokens, tokensErr := accountTokens.GetRange(tx, query)
+	total, totalErr := sum.GetTotal(tx, value)
+	var expected int64
+	for _, token := range tokens {
+		expected += token.Value.Size
+	}
+	if err := cmp.Or(tokensErr, totalErr); err != nil || total == expected {
+		return err
+	}
+	return fmt.Errorf("the sum %s of %v is %d, expected %d", sum.GetName(), value, total, expected)
 }
 
 // deletionClient makes calls on random instances.

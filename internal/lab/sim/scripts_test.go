@@ -50,7 +50,7 @@ func runDeletionScript(t *testing.T, script func(c *deletionTenant, db *ledger.D
 
 // storeToken writes token 0 without declaring the expiry.
 func (c *deletionTenant) storeToken(db *ledger.DB, lifetime time.Duration) {
-	c.state.tokens[0] = expiringToken{c.getNextID(), time.Now().Add(lifetime).UTC()}
+	c.state.tokens[0] = expiringToken{Secret: c.getNextID(), ExpiresAt: time.Now().Add(lifetime).UTC()}
 	_, err := db.RunTransaction(context.Background(), func(tx *ledger.Tx) error {
 		accountTokens.PutRecord(tx, tenantKey{c.name, 0}, c.state.tokens[0])
 		return nil

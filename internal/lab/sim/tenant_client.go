@@ -151,16 +151,16 @@ func (c *tenantClient) writeMembers() {
 	next, token, r := maps.Clone(c.members), c.drawSecret(sessionNumber), c.random
 	for range r.DrawInt(1, tenantMemberCount) {
 		number := r.IntN(tenantMemberCount)
-		if next[number] = (tenantMember{c.drawSecret(number), c.drawSecret(number)}); r.DrawBool(0.15) {
+		if next[number] = (tenantMember{c.drawSecret(number), c.drawSecret(number), r.DrawInt(-2, 2)}); r.DrawBool(0.15) {
 			delete(next, number)
 		} else if old, exists := c.members[number]; exists && r.DrawBool(0.5) {
-			next[number] = tenantMember{old.Email, next[number].Team}
+			next[number] = tenantMember{old.Email, next[number].Team, next[number].Seats}
 		}
 	}
 	hasSharedEmail := false
 	if email, number := fmt.Sprint("shared", r.IntN(sharedEmailCount)), r.IntN(tenantMemberCount); r.DrawBool(0.4) {
 		maps.DeleteFunc(next, func(_ int, member tenantMember) bool { return member.Email == email })
-		next[number], hasSharedEmail = tenantMember{email, c.drawSecret(number)}, true
+		next[number], hasSharedEmail = tenantMember{email, c.drawSecret(number), 1}, true
 	}
 	var commit ledger.Commit
 	var mayHaveFailed, isKeyUsedUp bool

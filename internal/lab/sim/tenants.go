@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/nuvola-fleet/ledger"
+	"github.com/nuvola-fleet/ledger/internal/catalog"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
 	"github.com/nuvola-fleet/ledger/internal/lab/remnants"
@@ -36,7 +37,10 @@ type tenantKey struct {
 	Number int
 }
 
-type tenantMember struct{ Email, Team string }
+type tenantMember struct {
+	Email, Team string
+	Seats       int
+}
 
 var (
 	tenants        = table.NewGroup[string]("t")
@@ -116,8 +120,12 @@ func drawTenantBoundary(r workload.Random) string {
 		key, _ := tuple.EncodeTuple(elements) // All types are supported.
 		return key
 	}
-	if r.DrawBool(0.6) {
-		return head.IndexEntryPrefix + encodeTuple(r.DrawInt(1, 7), tuple.TextPrefix(fmt.Sprint("<v", r.DrawInt(1, 9))))
+	const indexCount = 9
+	if r.DrawBool(0.15) { // Between two stripes, if the index is a total of the whole table.
+		return head.IndexEntryPrefix + encodeTuple(r.DrawInt(1, indexCount), r.IntN(catalog.StripeCount))
+	}
+	if r.DrawBool(0.55) {
+		return head.IndexEntryPrefix + encodeTuple(r.DrawInt(1, indexCount), tuple.TextPrefix(fmt.Sprint("<v", r.DrawInt(1, 9))))
 	}
 	parent := keyrange.TableNamespace + "g" + encodeTuple("t", 1, strings.Repeat("a", r.DrawInt(1, tenantCount)))
 	return parent + "r" + encodeTuple("m", r.IntN(tenantMemberCount)) + workload.DrawElement(r, "", "#")
