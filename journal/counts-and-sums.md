@@ -38,7 +38,36 @@ A value has at most one stripe per record. A warm read takes 44 µs of CPU time 
 **Wrong guesses.** 64 stripes seemed ample for 64 writers, and were not. The tail looked like deadlocks between attempts with different status objects, but always choosing
 the first partition with a subtotal gave 111, 148 and 209 commits/s for two counts at 64, 256 and 1,024 stripes. That change was dropped.
 
-**What remains.** Two hot counts still cost a third of the throughput of one. Intents that hold a delta would end that, and need a new path in the commit protocol.
+### Collisions
+
+The 310 commits/s of one count were no limit: 64 writers wait 200 ms each, as with any index. More writers and other shapes showed three real faults.
+
+- All records of one transaction had one stripe. After a batch insert or a build, their later writers ran one after another. Now at most four share a stripe, and a batch takes consecutive ones.
+- A collision made its key count as contended, so the next attempt chose that head as its status object. Attempts with different status objects then blocked each other's Commits until one was aborted.
+  A subtotal now never counts as contended, and the first partition with one is the status object. The earlier trial had changed only the second half.
+- A bulk load gave each total a partition. Adjacent ones now share one, so their adds are all in the Commit, and never collide.
+
+Eight peers, one tenant, each sum in its own partition, 4 to 8 s of virtual time under the standard profile, one run each. The cells are commits/s and the p99 in seconds.
+
+| Writers | Sums | Before | With the first change | With the first two |
+| --- | --- | --- | --- | --- |
+| 64 update the records of batches of 512 | 2 | 4; 22 | 408; 0.7 | 423; 0.2 |
+| The same in store-only mode, where two indexes give 123; 1.2 | 2 | 2; 30, and 13 failures | | 101; 1.5 |
+| 256 update those | 2 | | 532; 2.1 | 1,121; 1.0 |
+| 256 insert one record | 1 | | 2,166; 0.2 | |
+| 256 insert one record | 2 | | 823; 1.7 | 1,700; 0.4 |
+| 256 insert ten records | 1 | | 126; 19 | 2,040; 0.2 |
+| 256 insert ten records | 2 | | 173; 5.0 | 978; 0.8 |
+
+Sending a Prewrite although its stripe is known to be taken changed nothing, and was dropped.
+
+**What remains.** With hundreds of concurrent writers of the same totals in two partitions, 1 to 8% of the closures run again. Three designs would end that:
+
+| Design | Why not |
+| --- | --- |
+| Intents that hold a delta, or a head that picks a free stripe | A new path in the commit protocol, and in every reader of intents |
+| Any stripe for any add, or one key per add | Opposite amounts stay in different keys, so a value outlasts its last record. An erasure cannot find it once the manifest has expired |
+| Each record has the stripe of its own key | Two batches of 30 records would collide more often than not |
 
 ## Timings
 

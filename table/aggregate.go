@@ -17,7 +17,7 @@ import (
 )
 
 // Aggregate is a declaration of a count or a sum of a table's records, for each value of type I. The transaction that writes a record
-// updates its totals without reading them, so they cause no conflict between writers. The database has an Aggregate as an index:
+// updates its totals without reading them, so writers do not invalidate each other. The database has an Aggregate as an index:
 // Table.ListIndexes, Table.VerifyIndexes and Table.DropIndex cover it. It is safe for concurrent use.
 type Aggregate[I any] struct{ totalListing[I] }
 

@@ -123,10 +123,20 @@ func (l *BulkLoad) addTable(d *catalog.TableDeclaration) error {
 	}
 	l.addSorter(table.Prefix)
 	for _, index := range table.ListIndexesAndAggregates() {
-		l.addSorter(index.Prefix)
+		l.addSorter(getPartitionStart(table, index))
 	}
 	l.tables[d] = table
 	return nil
+}
+
+// getPartitionStart returns the start key of the partition of index. Adjacent aggregates share one, so that one Commit can add to all of them.
+func getPartitionStart(table *catalog.BoundTable, index *catalog.BoundIndex) string {
+	for _, previous := range slices.Backward(table.Aggregates) {
+		if index.Aggregate != nil && previous.Stored.ID == index.Stored.ID-1 {
+			index = previous
+		}
+	}
+	return index.Prefix
 }
 
 func (l *BulkLoad) startSort() {
@@ -172,7 +182,7 @@ func visitRecordEntries(table *catalog.BoundTable, record tree.Entry, addEntry f
 		return err
 	}
 	subtotals := catalog.Subtotals{}
-	sections, err := catalog.ReplaceContributions(table.Aggregates, nil, record, catalog.SelectStripe(record.Key), subtotals)
+	sections, err := catalog.ReplaceContributions(table.Aggregates, nil, record, catalog.SelectStripe(record.Key, 0, 1), subtotals)
 	if err != nil {
 		return err
 	}
@@ -187,7 +197,7 @@ func visitRecordEntries(table *catalog.BoundTable, record tree.Entry, addEntry f
 		addEntry(entry.Index.Prefix, tree.Entry{Key: entry.Key, Value: entry.GetStoredValue()})
 	}
 	for _, entry := range subtotals.ListEntries() {
-		addEntry(table.FindAggregate(entry.Key).Prefix, entry)
+		addEntry(getPartitionStart(table, table.FindAggregate(entry.Key)), entry)
 	}
 	return nil
 }

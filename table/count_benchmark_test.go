@@ -69,15 +69,16 @@ func BenchmarkCount(b *testing.B) {
 	}
 }
 
-// BenchmarkContendedTotals runs 64 writers on 4 peers under the standard profile. All add to the same total of each count,
-// and each count has a partition of its own, as after a bulk load. Run it with -benchtime 2000x.
+// BenchmarkContendedTotals runs 256 writers on 4 peers under the standard profile. All add to the same total of each count,
+// and an empty index between two counts gives each a partition of its own. Run it with -benchtime 8000x.
 func BenchmarkContendedTotals(b *testing.B) {
-	const writerCount, peerCount = 64, 4
+	const writerCount, peerCount = 256, 4
 	for aggregateCount := range 4 {
 		b.Run(fmt.Sprint("counts=", aggregateCount), func(b *testing.B) {
 			database, agents := ledgertest.NewDatabase(b), newSchema().agents
 			for number := range aggregateCount {
 				table.DeclareCount[string](agents, fmt.Sprint("count-", number), table.OnKeyField("Org"))
+				table.DeclareIndex[string](agents, fmt.Sprint("empty-", number), table.OnField("Name"), table.WithoutZeroValue())
 			}
 			load := table.NewBulkLoad(table.BulkLoadOptions{JobID: "load"}, agents)
 			defer load.Close()

@@ -63,8 +63,15 @@ func cutAggregate(text string) (a *Aggregate, rest string) {
 	return &Aggregate{amount}, strings.TrimPrefix(text, sumText+quoted)
 }
 
-// SelectStripe returns the stripe of the records that a transaction adds, from the key of its first record.
-func SelectStripe(firstKey string) uint64 { return xxhash.Sum64String(firstKey) % StripeCount }
+// maxRecordsPerStripe bounds the records that one transaction adds to a stripe, since later writers of those records wait for each other.
+const maxRecordsPerStripe = 4
+
+// SelectStripe returns the stripe of the record at position among the recordCount records of a transaction, whose first has firstKey.
+// Consecutive records get consecutive stripes, so two transactions seldom overlap.
+func SelectStripe(firstKey string, position, recordCount int) uint64 {
+	stripeCount := (recordCount + maxRecordsPerStripe - 1) / maxRecordsPerStripe
+	return (xxhash.Sum64String(firstKey)%StripeCount + uint64(position%stripeCount)) % StripeCount
+}
 
 // ComputeContribution returns the section that record, which is no tombstone, needs in the aggregate x.
 func (x *BoundIndex) ComputeContribution(record tree.Entry, stripe uint64) (ManifestSection, error) {

@@ -23,7 +23,8 @@ func (s *RunState) replaceContributions(change *recordChange, aggregates []*cata
 	if len(aggregates) == 0 {
 		return nil, nil
 	}
-	return catalog.ReplaceContributions(aggregates, change.old.Manifest, change.final, catalog.SelectStripe(s.changes[0].final.Key), deltas)
+	stripe := catalog.SelectStripe(s.changes[0].final.Key, change.position, len(s.changes))
+	return catalog.ReplaceContributions(aggregates, change.old.Manifest, change.final, stripe, deltas)
 }
 
 // ReadTotals returns the first scan.Limit totals other than 0 in scan, as the run's record writes would leave them.

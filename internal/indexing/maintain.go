@@ -15,6 +15,8 @@ import (
 // recordChange is the net effect of a run's writes on one record.
 type recordChange struct {
 	table *catalog.TableDeclaration
+	// position is the index in RunState.changes.
+	position int
 	// wasInserted means that the first write is an insert, so that the run commits only if there is no old record.
 	wasInserted bool
 	// wasReplaced means that a write has discarded the old record with its unknown fields.
@@ -38,7 +40,7 @@ func (s *RunState) AddRecordWrite(table *catalog.TableDeclaration, write head.Wr
 		if s.ChangesByKey == nil {
 			s.ChangesByKey = map[string]*recordChange{}
 		}
-		change = &recordChange{wasInserted: write.Operation == head.OperationInsert}
+		change = &recordChange{position: len(s.changes), wasInserted: write.Operation == head.OperationInsert}
 		s.changes, s.ChangesByKey[write.Key] = append(s.changes, change), change
 	}
 	change.table, change.final, change.hasFinalEntries = table, tree.Entry{Key: write.Key, Value: write.Value}, false

@@ -40,7 +40,7 @@ func (a *attempt) recordContendedKeys(blockers []conflict.Blocker, parts ...*par
 				return a.resolver.MayBeRunning(b) && in != nil && (in.HasWriteIn(keyrange.ForKey(write.Key)) ||
 					slices.Contains(in.Locks, head.Lock{Keys: keyrange.ForKey(write.Key), IsExclusive: true, IsAdvisory: true}))
 			}
-			if !write.IsAbsenceCheck() && !isAppend(write) && slices.ContainsFunc(blockers, writesKey) {
+			if !write.IsAbsenceCheck() && !isAppend(write) && !isSubtotal(write) && slices.ContainsFunc(blockers, writesKey) {
 				a.contendedKeys.Add(strings.Clone(write.Key), time.Now())
 				a.contentionExpiry.RaiseValue(uint64(a.store.GetUptime() + policy.ContendedKeyMemory))
 				isPrewriteContended = isPrewriteContended || !p.isCommit

@@ -22,7 +22,7 @@ type statusSelector struct {
 func (a *attempt) getStatusSelector() statusSelector { return statusSelector{a.call, a.maxWallTime} }
 
 // selectPrimary returns the part whose writes gain most from being in the Commit: the first with a contended key, then one with a contended add,
-// then one with a busy key, then one that is slow to reach, then one with any add, then the one with most writes, then the busiest.
+// then one with a busy key, then the first with a subtotal, then one that is slow to reach, then one with any add, then the one with most writes, then the busiest.
 func (s statusSelector) selectPrimary(ctx context.Context, parts []*part) *part {
 	if index := slices.IndexFunc(parts, s.hasContendedWrite); index >= 0 {
 		return parts[index] // Conflicting attempts that chose different ones would block each other's Commits.
@@ -35,6 +35,8 @@ func (s statusSelector) selectPrimary(ctx context.Context, parts []*part) *part 
 			return s.hasContendedAdd(ctx, p, hasOtherAdd)
 		},
 		s.hasBusyWrite,
+		// Attempts with the same stripe of two totals would deadlock, if each had one in its Commit and the other in an intent.
+		func(p *part) bool { return slices.Index(parts, p) == slices.IndexFunc(parts, hasSubtotal) },
 		func(p *part) bool { return countPrecedents(p, parts) >= policy.MinPrecedentCount },
 		func(p *part) bool { return s.partitions.Planner.IsIndirect(p.view) },
 		hasAdd,
@@ -75,6 +77,13 @@ func countIntentsWithStatusIn(view *partition.View, keys keyrange.Range) (count 
 	return count
 }
 
+// isSubtotal reports whether write adds to one of the stripes of a count or sum. Its blocker is a chance collision, which says nothing about the next one.
+func isSubtotal(write head.Write) bool {
+	return write.Operation == head.OperationAdd && write.Value != ""
+}
+
+func hasSubtotal(p *part) bool { return slices.ContainsFunc(p.writes, isSubtotal) }
+
 func isAddOrMerge(write head.Write) bool {
 	return write.Operation == head.OperationAdd || write.Operation == head.OperationMerge
 }
@@ -84,7 +93,7 @@ func isAddOrMerge(write head.Write) bool {
 func (s statusSelector) hasContendedAdd(ctx context.Context, p *part, mayCall bool) bool {
 	callCount := 0
 	return slices.ContainsFunc(p.writes, func(write head.Write) bool {
-		if !isAddOrMerge(write) {
+		if !isAddOrMerge(write) || isSubtotal(write) {
 			return false
 		}
 		callCount++
@@ -98,7 +107,7 @@ func (s statusSelector) hasContendedAdd(ctx context.Context, p *part, mayCall bo
 func (s statusSelector) hasOverwrittenKey(p *part) bool {
 	minTimestamp := s.maxWallTime - uint64(s.store.GetDelay(policy.RecentCommitAge).Microseconds())
 	return len(p.view.History) > 0 && slices.ContainsFunc(p.writes, func(write head.Write) bool {
-		return !write.IsAbsenceCheck() && slices.ContainsFunc(tree.SelectEntries(p.view.History, head.GetHistoryRange(keyrange.ForKey(write.Key))),
+		return !write.IsAbsenceCheck() && !isSubtotal(write) && slices.ContainsFunc(tree.SelectEntries(p.view.History, head.GetHistoryRange(keyrange.ForKey(write.Key))),
 			func(superseded tree.Entry) bool {
 				return superseded.Timestamp > minTimestamp && superseded.EndTimestamp != 0
 			})

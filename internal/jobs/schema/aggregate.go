@@ -16,11 +16,11 @@ import (
 // writeContributions adds those of records to the aggregate whose manifests lack its section. A repetition therefore adds nothing.
 func (b backfill) writeContributions(t *txn.Transaction, keys []string, records []catalog.StoredRecord) error {
 	deltas, size := catalog.Subtotals{}, 0
-	for _, record := range records {
+	for position, record := range records {
 		if record.Manifest.FindSection(b.index) >= 0 {
 			continue
 		}
-		section, err := b.index.ComputeContribution(record.Entry, catalog.SelectStripe(keys[0]))
+		section, err := b.index.ComputeContribution(record.Entry, catalog.SelectStripe(keys[0], position, len(records)))
 		if err != nil {
 			return err
 		}
