@@ -17,6 +17,8 @@ import (
 type ReadOnlyState struct {
 	ReadOnlyPartitionCount int `json:"read_only_partition_count"`
 	WritablePartitionCount int `json:"writable_partition_count"`
+	// IsStandby means that all partitions are read-only until [PromoteStandby].
+	IsStandby bool `json:"is_standby,omitempty"`
 
 	maxVersion uint64
 }
@@ -24,12 +26,13 @@ type ReadOnlyState struct {
 // GetReadOnlyState reads the head of every partition.
 func GetReadOnlyState(ctx context.Context, db *ledger.DB) (state ReadOnlyState, err error) {
 	e := engine.UnwrapHandle(db)
+	state.IsStandby = e.GetReader().Partitions.Directory.Standby != nil
 	var mutex sync.Mutex
 	err = e.RunUnboundedOperation(ctx, "get_read_only", func(ctx context.Context) error {
 		return e.GetReader().Partitions.VisitHeads(ctx, keyrange.Set{{}}, func(_ context.Context, view *partition.View, _ keyrange.Set) (*partition.View, error) {
 			mutex.Lock()
 			defer mutex.Unlock()
-			if state.maxVersion = max(state.maxVersion, view.GetReadOnlyVersion()); view.IsReadOnly() {
+			if state.maxVersion = max(state.maxVersion, view.GetReadOnlyVersion()); view.IsReadOnly() || state.IsStandby {
 				state.ReadOnlyPartitionCount++
 			} else {
 				state.WritablePartitionCount++
@@ -57,7 +60,7 @@ func SetReadOnly(ctx context.Context, db *ledger.DB, isReadOnly bool) error {
 			return err
 		}
 		// The number is stored first, so that no late PUT of this call can undo a later call.
-		sequence := view.GetNextReadOnlySequence(state.maxVersion)
+		sequence := view.GetReadOnlySequence(state.maxVersion, isReadOnly)
 		if err := e.RaiseFence(ctx, sequence); err != nil {
 			return err
 		}

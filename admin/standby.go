@@ -24,10 +24,14 @@ type StandbyStatus struct {
 	IsPromoted bool      `json:"is_promoted"`
 	// IsLossless means that the promotion has stopped the primary, and has copied all its commits.
 	IsLossless bool `json:"is_lossless"`
+	// IsSealed means that a promotion has fixed the last checkpoint, so that replication has ended. OnStatus never reports it.
+	IsSealed bool `json:"is_sealed"`
+	// HasPendingRemovals means that the standby still stores versions that an erasure or a retention policy had removed by CurrentAt.
+	HasPendingRemovals bool `json:"has_pending_removals"`
 }
 
 func convertCheckpoint(c directory.Checkpoint) StandbyStatus {
-	return StandbyStatus{c.Location, ledger.Timestamp(c.Timestamp), time.UnixMicro(int64(c.CurrentAt)).UTC(), c.IsPromoted, c.IsLossless}
+	return StandbyStatus{c.Location, ledger.Timestamp(c.Timestamp), time.UnixMicro(int64(c.CurrentAt)).UTC(), c.IsPromoted, c.IsLossless, c.IsPromoted, c.HasPurges}
 }
 
 // GetStandbyStatus returns ledger.ErrInvalidArgument if db never was a standby.
@@ -37,6 +41,9 @@ func GetStandbyStatus(ctx context.Context, db *ledger.DB) (status StandbyStatus,
 		checkpoint, err := directory.LoadCheckpoint(ctx, e.GetReader().Store, e.GetReader().Partitions.Directory.Names)
 		if status = convertCheckpoint(checkpoint); err == nil && checkpoint.Timestamp == 0 {
 			err = fmt.Errorf("%w: the database is not a standby", ledger.ErrInvalidArgument)
+		}
+		if err == nil && !status.IsPromoted {
+			status.IsSealed, err = standby.CheckIsSealed(ctx, e)
 		}
 		return err
 	})
@@ -115,15 +122,25 @@ type PromoteOptions struct {
 
 // PromoteStandby turns the standby db into an ordinary database. No replicator can add a version afterwards. Idempotency keys, job IDs and
 // feed cursors of the primary keep working. Every instance, db included, must open the database again. After an error, call it again.
+// With Primary, it returns ledger.ErrInvalidArgument once a forced promotion has begun.
 func PromoteStandby(ctx context.Context, db *ledger.DB, options PromoteOptions) (StandbyStatus, error) {
 	if (options.Primary != nil) == options.Force {
 		return StandbyStatus{}, fmt.Errorf("%w: a promotion needs either Primary or Force", ledger.ErrInvalidArgument)
 	}
 	status, err := GetStandbyStatus(ctx, db)
-	if err != nil || engine.UnwrapHandle(db).GetReader().Partitions.Directory.Standby == nil {
-		return status, err
+	if err == nil && engine.UnwrapHandle(db).GetReader().Partitions.Directory.Standby != nil {
+		if err = runPromotion(ctx, db, options, status.IsSealed); err == nil {
+			status, err = GetStandbyStatus(ctx, db)
+		}
 	}
-	err = runOnReplica(ctx, db, "promote", func(ctx context.Context, replica *standby.Replica) error {
+	if err == nil && !options.Force && !status.IsLossless {
+		err = standby.ErrForced
+	}
+	return status, err
+}
+
+func runPromotion(ctx context.Context, db *ledger.DB, options PromoteOptions, isSealed bool) error {
+	return runOnReplica(ctx, db, "promote", func(ctx context.Context, replica *standby.Replica) error {
 		if options.Force {
 			return replica.Promote(ctx, nil)
 		}
@@ -131,9 +148,7 @@ func PromoteStandby(ctx context.Context, db *ledger.DB, options PromoteOptions) 
 		if err := replica.CheckPrimary(ctx, primary); err != nil {
 			return err
 		}
-		if isSealed, err := replica.IsSealed(ctx); err != nil {
-			return err
-		} else if !isSealed {
+		if !isSealed {
 			if err := SetReadOnly(ctx, options.Primary, true); err != nil {
 				return fmt.Errorf("stop the writes of the primary: %w", err)
 			}
@@ -146,8 +161,4 @@ func PromoteStandby(ctx context.Context, db *ledger.DB, options PromoteOptions) 
 			return state.maxVersion, err
 		}})
 	})
-	if err != nil {
-		return status, err
-	}
-	return GetStandbyStatus(ctx, db)
 }

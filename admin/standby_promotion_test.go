@@ -139,6 +139,12 @@ func TestFeedCursorsAfterPromotion(t *testing.T) {
 			if isForced && !errors.Is(err, ledger.ErrInvalidArgument) || !isForced && (err != nil || values != "d") {
 				t.Errorf("isForced=%t: values=%q err=%v for the cursor beyond the checkpoint", isForced, values, err)
 			}
+			failbackStore := memstore.NewStore()
+			copyOnce(t, failbackStore, promoted)
+			_, failedBack := promoteStandby(t, failbackStore, admin.PromoteOptions{Primary: promoted})
+			if later, _, laterErr := readFeed(ctx, failedBack, ahead, until); later != values || (laterErr == nil) != (err == nil) {
+				t.Errorf("isForced=%t: values=%q err=%v after a failback, expected %q and %v", isForced, later, laterErr, values, err)
+			}
 		})
 	}
 }

@@ -60,7 +60,7 @@ func seedStandby(ctx context.Context, store objectstore.Store, client *storeio.C
 			}
 			job.Origin = directory.Origin{} // The promotion stores it.
 			first := directory.Checkpoint{Primary: primaryID, Location: options.PrimaryLocation, Timestamp: restore.header.Timestamp, CurrentAt: job.Record.LoadTime}
-			return standby.PrepareDatabase(ctx, job.Load, first)
+			return standby.PrepareDatabase(ctx, job.Load, source, first)
 		})
 		return starts, result, err
 	})

@@ -44,11 +44,11 @@ func (r *replicator) stopReplicator(t *testing.T) {
 	}
 }
 
-// waitUntilCurrent returns an instance of the standby in store, once that has finished a pass that began after the call.
+// waitUntilCurrent returns an instance of the standby in store, once that has finished a pass that began after the call, with its purges.
 func waitUntilCurrent(t *testing.T, store objectstore.Store) *ledger.DB {
 	t.Helper()
 	var db *ledger.DB
-	for startTime, passCount := time.Now(), 0; time.Since(startTime) < 10*time.Minute; time.Sleep(200 * time.Millisecond) {
+	for startTime := time.Now(); time.Since(startTime) < 10*time.Minute; time.Sleep(200 * time.Millisecond) {
 		if db == nil {
 			if db, _ = ledger.OpenDatabase(t.Context(), store, useSmallThresholds, ledger.WithoutCreate()); db == nil {
 				continue
@@ -56,11 +56,8 @@ func waitUntilCurrent(t *testing.T, store objectstore.Store) *ledger.DB {
 			t.Cleanup(func() { killInstance(db) })
 		}
 		status, err := admin.GetStandbyStatus(t.Context(), db)
-		if mustSucceed(t, err); status.CurrentAt.After(startTime) {
-			// Purges follow the checkpoint, and precede the next pass.
-			if startTime, passCount = status.CurrentAt, passCount+1; passCount == 2 {
-				return db
-			}
+		if mustSucceed(t, err); status.CurrentAt.After(startTime) && !status.HasPendingRemovals {
+			return db
 		}
 	}
 	t.Fatal("the standby has not caught up in 10 minutes")

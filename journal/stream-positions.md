@@ -41,5 +41,6 @@ A wholly deleted stream keeps one tombstone, and so its name, until it is erased
 | In the export of version 0.4 described above, a returned event vouched for all later positions | If an import has written the first version of a log's stream, a position needs a version of its own event | A flag in new exports, which was added later for the returned event itself |
 
 An independent test found a fourth: a raw import returned early if its input had no record, and so dropped the gap of a wholly expired stream.
+A fifth: an import of history rewrote an expired event and deleted it plainly, which ended the destination's own gap there. It now writes a marker in that case too.
 
 The second fix also refuses if the source has only deleted the earlier events, and the third if the position's own event was deleted before a move. `stream_gaps_test.go` has a test of each.

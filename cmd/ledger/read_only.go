@@ -46,6 +46,8 @@ again. Without an operand, only print the state.`,
 
 func describeReadOnlyState(state admin.ReadOnlyState) string {
 	switch {
+	case state.IsStandby:
+		return `The database is a standby, and read-only until "ledger promote".`
 	case state.ReadOnlyPartitionCount == 0:
 		return "The database is writable."
 	case state.WritablePartitionCount == 0:

@@ -114,7 +114,7 @@ After an error, run the command again.`,
 				}
 				switch {
 				case err != nil:
-				case isForced || status.IsPromoted:
+				case isForced || status.IsLossless:
 					err = promote(nil)
 				default:
 					if err = runWithPrimary(command, status.PrimaryLocation, promote); err != nil {
@@ -145,6 +145,10 @@ func writeStandbyStatus(command *cobra.Command, status admin.StandbyStatus, prin
 		summary = fmt.Sprintf("Promoted at %s, with every commit of the primary. The primary is read-only.", checkpoint)
 	case status.IsPromoted:
 		summary = fmt.Sprintf("Promoted by force at %s. Every later commit of the primary is missing.", checkpoint)
+	case status.IsSealed:
+		summary += ` A promotion has begun, and replication has ended; run "ledger promote" again.`
+	case status.HasPendingRemovals:
+		summary += " It is still removing erased or trimmed versions."
 	}
 	_, err := fmt.Fprintln(command.OutOrStdout(), summary)
 	return err

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"slices"
 
 	"github.com/nuvola-fleet/ledger/internal/base/failure"
 	"github.com/nuvola-fleet/ledger/internal/partition"
@@ -26,7 +27,7 @@ func adoptCursor(ctx context.Context, partitions *partition.Manager, cursor stri
 	case f.getMaxTimestamp() > origin.Timestamp && !rewinds:
 		// After a planned promotion, the primary has no later change that the consumer could have seen.
 		var promotion directory.Checkpoint
-		if promotion, err = directory.LoadCheckpoint(ctx, partitions.Store, names); err != nil || promotion.IsLossless && promotion.Primary == id.database {
+		if promotion, err = directory.LoadCheckpoint(ctx, partitions.Store, names); err != nil || slices.Contains(promotion.ListStoppedAncestors(), id.database) {
 			break
 		}
 		err = fmt.Errorf("%w: the feed cursor is at timestamp %d, and the database was restored to timestamp %d; discard the later changes, and rewind the cursor",

@@ -38,6 +38,8 @@ type VersionScan struct {
 	// RepeatsWideErasures adds the keys of the floors with IsWideErasure at any timestamp. Such a
 	// floor says neither which keys have lost their versions, nor whether that happened after After.
 	RepeatsWideErasures bool
+	// CheckView, if set, receives each view before it is read. No floor is then a gap: the caller judges what the view may lack.
+	CheckView func(*partition.View) error
 }
 
 // VersionScanReport says what a VersionScan may lack.
@@ -51,7 +53,7 @@ type VersionScanReport struct {
 // RunVersionScan is the general form of ScanVersionsAfter.
 func (r Reader) RunVersionScan(ctx context.Context, scan VersionScan, yield func(tree.Entry) bool) (_ VersionScanReport, err error) {
 	values := &batcher{reader: r, yield: yield, isHistory: true}
-	walk := &versionWalk{rangeWalk: rangeWalk{rest: Scan{Keys: scan.Keys}, isDone: scan.Keys.IsEmpty()}, after: scan.After, repeatsWideErasures: scan.RepeatsWideErasures}
+	walk := &versionWalk{rangeWalk: rangeWalk{rest: Scan{Keys: scan.Keys}, isDone: scan.Keys.IsEmpty()}, after: scan.After, repeatsWideErasures: scan.RepeatsWideErasures, checkView: scan.CheckView}
 	walk.pendingGaps = walk.pendingGaps.AddFloors(scan.RepeatedFloors...)
 	for _, key := range scan.RepeatedKeys {
 		walk.pendingGaps = walk.pendingGaps.AddFloors(head.HistoryFloor{Keys: keyrange.ForKey(key), Timestamp: scan.After})
@@ -123,6 +125,7 @@ type versionWalk struct {
 	pendingGaps         head.HistoryFloors
 	repeatsWideErasures bool
 	incompleteKeys      []string
+	checkView           func(*partition.View) error
 }
 
 func (w *versionWalk) skipsVersion(version *tree.Entry) bool {
@@ -139,7 +142,7 @@ func (w *versionWalk) selectWindow(view *partition.View, keys keyrange.Range) (k
 	}
 	floors := slices.DeleteFunc(view.HistoryFloors.SelectFloors(keys), func(floor head.HistoryFloor) bool {
 		isGap := floor.Timestamp > w.after || w.repeatsWideErasures && floor.IsWideErasure()
-		return !isGap || !floor.OverlapsRange(keys)
+		return !isGap || w.checkView != nil || !floor.OverlapsRange(keys)
 	}).AddFloors(w.pendingGaps.SelectFloors(keys)...)
 	ranges := listDeletedRanges(w.deletions, w.after)
 	for _, floor := range floors {
@@ -173,6 +176,11 @@ func listDeletedRanges(deletions head.RangeDeletions, after uint64) (ranges []ke
 
 func (w *versionWalk) visitVersions(ctx context.Context, p *pin) error {
 	s, keys := w.session, w.rest.Keys.IntersectRange(p.view.Keys)
+	if w.checkView != nil {
+		if err := w.checkView(p.view); err != nil {
+			return err
+		}
+	}
 	// A purge since the previous pin may have removed the versions that follow lastTimestamp.
 	err := s.checkHistoryPosition(ctx, p, HistoryScan{Key: keys.Start, After: w.lastTimestamp})
 	isIncomplete := s.reader.IgnoresFloors && errors.Is(err, failure.ErrHistoryUnavailable)

@@ -28,12 +28,7 @@ func (s *state) sealState() []byte {
 func (s *state) encodeState() []byte {
 	var e codec.Encoder
 	e.PutUint(s.nonce)
-	codec.PutList(&e, s.policies, func(e *codec.Encoder, p Policy) {
-		putScope(e, p.Scope)
-		e.PutInt(int64(p.ValueAge))
-		e.PutInt(int64(p.VersionAge))
-		e.PutInt(int64(p.EndAge))
-	})
+	codec.PutList(&e, s.policies, PutPolicy)
 	codec.PutList(&e, s.trims, func(e *codec.Encoder, trim Trim) {
 		putScope(e, trim.Scope)
 		e.PutUint(trim.MaxTimestamp)
@@ -55,14 +50,25 @@ func decodeState(body []byte) (*state, error) {
 		return nil, err
 	}
 	s := &state{formatVersion: d.GetVersion(), nonce: d.GetUint()}
-	s.policies = codec.GetList(d, func(d *codec.Decoder) Policy {
-		return Policy{getScope(d), Ages{time.Duration(d.GetInt()), time.Duration(d.GetInt()), time.Duration(d.GetInt())}}
-	})
+	s.policies = codec.GetList(d, GetPolicy)
 	s.trims = codec.GetList(d, func(d *codec.Decoder) Trim { return Trim{getScope(d), d.GetUint(), d.GetUint()} })
 	s.protections = codec.GetList(d, func(d *codec.Decoder) protection {
 		return protection{d.GetUint(), d.GetRange(), d.GetUint(), d.GetInt(), d.GetBool()}
 	})
 	return s, d.FinishDecoding()
+}
+
+// PutPolicy appends p.
+func PutPolicy(e *codec.Encoder, p Policy) {
+	putScope(e, p.Scope)
+	e.PutInt(int64(p.ValueAge))
+	e.PutInt(int64(p.VersionAge))
+	e.PutInt(int64(p.EndAge))
+}
+
+// GetPolicy reads what PutPolicy wrote.
+func GetPolicy(d *codec.Decoder) Policy {
+	return Policy{getScope(d), Ages{time.Duration(d.GetInt()), time.Duration(d.GetInt()), time.Duration(d.GetInt())}}
 }
 
 func putScope(e *codec.Encoder, scope Scope) {

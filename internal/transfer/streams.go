@@ -31,6 +31,8 @@ type StreamImport struct {
 type exportedStream struct {
 	streams.Summary
 	lastPosition string
+	// lastValue is the highest position with a value. rewrittenGap is the last gap whose event the import may write before it deletes that again.
+	lastValue, rewrittenGap string
 }
 
 // AddRecord takes any record of the export. The versions of one key must be adjacent, and oldest first.
@@ -45,6 +47,11 @@ func (s *StreamImport) AddRecord(record tree.Entry) {
 	exported := cmp.Or(s.streams[streams.GetPrefix(position)], &exportedStream{})
 	exported.AddVersion(tree.Entry{Key: record.Key, Timestamp: max(record.Timestamp, 1), Flags: record.Flags})
 	s.streams[streams.GetPrefix(position)], exported.lastPosition = exported, max(exported.lastPosition, position)
+	if !record.IsTombstone() {
+		exported.lastValue = position
+	} else if exported.lastValue >= position && (streams.IsExpiry(&record) || head.IsErasureTombstone(&record)) {
+		exported.rewrittenGap = position
+	}
 }
 
 // GetKeys returns the keys of the exported streams.
@@ -65,6 +72,9 @@ func (s *StreamImport) ListGapWrites(ctx context.Context, reader read.Reader, ke
 		view, err := reader.Partitions.LoadHead(ctx, streams.GetFirstPosition(prefix, 0), freshness)
 		if err != nil {
 			return err
+		}
+		if exported := s.streams[prefix]; exported != nil && exported.rewrittenGap == stored.Gap {
+			stored.Gap = "" // The value ends that gap, and its deletion starts none.
 		}
 		if gap := s.findGap(prefix, stored, view); gap != "" && gap != stored.Gap {
 			writes = append(writes, head.Write{Operation: head.OperationExpire, Key: streams.GetMarkerKey(gap)})

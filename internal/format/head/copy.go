@@ -102,7 +102,7 @@ func getCopy(d *codec.Decoder) Copy {
 
 // putReplication appends the fields that a standby needs of its own heads and of those of its primary.
 func (h *Head) putReplication(e *codec.Encoder) {
-	e.PutUint(h.PurgeClock)
+	codec.PutList(e, h.PurgeClocks, putPurgeClock)
 	codec.PutList(e, h.CopiedSequences, func(e *codec.Encoder, numbers SequenceRange) {
 		e.PutUint(numbers.Start)
 		e.PutUint(numbers.End)
@@ -110,6 +110,6 @@ func (h *Head) putReplication(e *codec.Encoder) {
 }
 
 func (h *Head) getReplication(d *codec.Decoder) {
-	h.PurgeClock = d.GetUint()
+	h.PurgeClocks = codec.GetList(d, getPurgeClock)
 	h.CopiedSequences = codec.GetList(d, func(d *codec.Decoder) SequenceRange { return SequenceRange{d.GetUint(), d.GetUint()} })
 }

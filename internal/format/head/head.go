@@ -32,8 +32,8 @@ type Head struct {
 	Purges []Purge
 	// Garbage lists replaced nodes that may not be reclaimed yet.
 	Garbage []Garbage
-	// PurgeClock is the Clock when a purge last removed a version or changed a floor. CopiedSequences is set in a standby. Both need format 3.
-	PurgeClock      uint64
+	// PurgeClocks has the recent purges. CopiedSequences is set in a standby. Both need format 3.
+	PurgeClocks     PurgeClocks
 	CopiedSequences SequenceSet
 	Lease           ReadLease
 }

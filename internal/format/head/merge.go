@@ -77,7 +77,7 @@ func (h *Head) absorbNeighbor(upper *Head, wallTime uint64) {
 	h.HistoryFloors = mergeFloors(h.HistoryFloors, upper.HistoryFloors, upper.Keys.Start)
 	h.RangeDeletions, h.Purges = slices.Concat(h.RangeDeletions, upper.RangeDeletions), slices.Concat(h.Purges, upper.Purges)
 	h.MaxPurgedTimestamp, h.MaxExpiredTimestamp = max(h.MaxPurgedTimestamp, upper.MaxPurgedTimestamp), max(h.MaxExpiredTimestamp, upper.MaxExpiredTimestamp)
-	h.PurgeClock, h.CopiedSequences = max(h.PurgeClock, upper.PurgeClock), h.CopiedSequences.addRanges(upper.CopiedSequences...)
+	h.PurgeClocks, h.CopiedSequences = h.PurgeClocks.addClocks(upper.PurgeClocks...), h.CopiedSequences.addRanges(upper.CopiedSequences...)
 	h.Garbage = append(h.Garbage, upper.Garbage...)
 	h.raiseFences(upper.Fences)
 	h.Load.Window = Window{StartedAt: wallTime, SampleRevision: h.Revision, Credit: max(h.Load.Credit, upper.Load.Credit)}

@@ -38,6 +38,15 @@ type Purge struct {
 	Cursor string
 }
 
+// GetSize estimates the bytes of the encoded purge.
+func (p Purge) GetSize() int {
+	size := 64
+	for _, keys := range p.Ranges {
+		size += len(keys.Start) + len(keys.End)
+	}
+	return size
+}
+
 // Compaction is the progress that an InstallFlush has made on a purge or on range deletions.
 type Compaction struct {
 	// DeletionCount is the count of the head's leading range deletions that it has worked on.
@@ -69,7 +78,7 @@ func (h *Head) applyPurge(r *Request) {
 		h.HistoryFloors = h.HistoryFloors.limitFloors()
 	}
 	if r.Edit.Purge.Removal == RemovalErased {
-		h.recordPurgeClock()
+		h.recordPurgeClock(r.Edit.Purge.ID)
 		h.Load.Separators = nil
 	}
 }
@@ -92,6 +101,9 @@ func (h *Head) recordCompaction(c *Compaction) {
 		h.RangeDeletions = slices.Concat(unfinished.restrictDeletions(h.Keys), h.RangeDeletions[count:])
 	}
 	if number := c.PurgeNumber; number > 0 && number <= uint64(len(h.Purges)) {
+		if c.Floor.Timestamp+c.MaxPurgedTimestamp != 0 {
+			h.recordPurgeClock(h.Purges[number-1].ID)
+		}
 		var unfinished []Purge
 		if purge := h.Purges[number-1]; c.Cursor != "" {
 			purge.Cursor = c.Cursor
@@ -105,15 +117,6 @@ func (h *Head) recordCompaction(c *Compaction) {
 			}
 		}
 		h.MaxPurgedTimestamp = max(h.MaxPurgedTimestamp, c.MaxPurgedTimestamp)
-		if c.Floor.Timestamp+c.MaxPurgedTimestamp != 0 {
-			h.recordPurgeClock()
-		}
-	}
-}
-
-func (h *Head) recordPurgeClock() {
-	if h.HasCurrentFormat() {
-		h.PurgeClock = h.Clock
 	}
 }
 
@@ -210,7 +213,8 @@ func getPurgedRange(d *codec.Decoder) keyrange.Range {
 // omitsFloorBit encodes Purge.OmitsFloor in the byte of its Removal.
 const omitsFloorBit Removal = 1 << 7
 
-func putPurge(e *codec.Encoder, purge Purge) {
+// PutPurge appends purge.
+func PutPurge(e *codec.Encoder, purge Purge) {
 	e.PutUint(purge.ID)
 	codec.PutList(e, purge.Ranges, putPurgedRange)
 	PutPattern(e, purge.Pattern)
@@ -225,7 +229,8 @@ func putPurge(e *codec.Encoder, purge Purge) {
 	e.PutString(purge.Cursor)
 }
 
-func getPurge(d *codec.Decoder) Purge {
+// GetPurge reads what PutPurge wrote.
+func GetPurge(d *codec.Decoder) Purge {
 	purge := Purge{d.GetUint(), codec.GetList(d, getPurgedRange), GetPattern(d), d.GetUint(), d.GetUint(), d.GetUint(), Removal(d.GetByte()), d.GetRange(), false, d.GetString()}
 	purge.Removal, purge.OmitsFloor = purge.Removal&^omitsFloorBit, purge.Removal&omitsFloorBit != 0
 	return purge
@@ -247,7 +252,7 @@ func getCompaction(d *codec.Decoder) Compaction {
 func (h *Head) putRemovals(e *codec.Encoder) {
 	codec.PutList(e, h.HistoryFloors, putHistoryFloor)
 	codec.PutList(e, h.RangeDeletions, putRangeDeletion)
-	codec.PutList(e, h.Purges, putPurge)
+	codec.PutList(e, h.Purges, PutPurge)
 	e.PutUint(h.MaxPurgedTimestamp)
 	e.PutUint(h.MaxExpiredTimestamp)
 	if h.HasCurrentFormat() {
@@ -256,7 +261,7 @@ func (h *Head) putRemovals(e *codec.Encoder) {
 }
 
 func (h *Head) getRemovals(d *codec.Decoder) {
-	h.HistoryFloors, h.RangeDeletions, h.Purges = codec.GetList(d, getHistoryFloor), codec.GetList(d, getRangeDeletion), codec.GetList(d, getPurge)
+	h.HistoryFloors, h.RangeDeletions, h.Purges = codec.GetList(d, getHistoryFloor), codec.GetList(d, getRangeDeletion), codec.GetList(d, GetPurge)
 	h.MaxPurgedTimestamp, h.MaxExpiredTimestamp = d.GetUint(), d.GetUint()
 	if h.HasCurrentFormat() {
 		h.getReplication(d)

@@ -58,7 +58,7 @@ func (h *Head) ListChangedKeys(base *Head) keyrange.Set {
 func (h *Head) changesAllKeys(base *Head) bool {
 	mayCompact := h.TreeVersion != base.TreeVersion && base.NeedsCompaction()
 	return mayCompact || h.Keys != base.Keys || h.Phase != base.Phase || !slices.Equal(h.Fences, base.Fences) ||
-		h.PurgeClock != base.PurgeClock || h.MaxPurgedTimestamp != base.MaxPurgedTimestamp || h.MaxExpiredTimestamp != base.MaxExpiredTimestamp ||
+		!slices.Equal(h.PurgeClocks, base.PurgeClocks) || h.MaxPurgedTimestamp != base.MaxPurgedTimestamp || h.MaxExpiredTimestamp != base.MaxExpiredTimestamp ||
 		!areEqualLists(h.Purges, base.Purges) || !areEqualLists(h.RangeDeletions, base.RangeDeletions) || !areEqualLists(h.HistoryFloors, base.HistoryFloors)
 }
 

@@ -22,11 +22,14 @@ func (h *Contents) IsReadOnly() bool { return h.GetReadOnlyVersion()%2 == 1 }
 // ReadOnlySequenceKey selects the head that numbers the changes of the read-only state.
 const ReadOnlySequenceKey = keyrange.IdempotencyNamespace + readOnlySubject
 
-// GetNextReadOnlySequence returns the fence whose version numbers a new change. h is the head of ReadOnlySequenceKey,
-// and maxVersion is the highest GetReadOnlyVersion of all heads. Once it is raised, every later change gets a higher number.
-func (h *Contents) GetNextReadOnlySequence(maxVersion uint64) Fence {
+// GetReadOnlySequence returns the fence whose version numbers a change. h is the head of ReadOnlySequenceKey,
+// and maxVersion is the highest GetReadOnlyVersion of all heads. Once it is raised, every later change to the other state gets a higher version.
+// Only a change to the writable state takes a new number, so an unchanged version proves that the heads have stayed read-only.
+func (h *Contents) GetReadOnlySequence(maxVersion uint64, isReadOnly bool) Fence {
 	sequence := Fence{Prefix: ReadOnlySequenceKey, Subject: readOnlySubject}
-	sequence.Version = max(h.getFenceVersion(sequence), maxVersion/2) + 1
+	if sequence.Version = max(h.getFenceVersion(sequence), maxVersion/2); !isReadOnly || sequence.Version == 0 {
+		sequence.Version++
+	}
 	return sequence
 }
 

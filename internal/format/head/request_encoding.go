@@ -142,7 +142,7 @@ func putEdit(e *codec.Encoder, edit *Edit) {
 	e.PutString(edit.FrozenStart)
 	e.PutBool(edit.IsCopied)
 	putCompaction(e, &edit.Compaction)
-	putPurge(e, edit.Purge)
+	PutPurge(e, edit.Purge)
 }
 
 func getEdit(d *codec.Decoder) *Edit {
@@ -155,6 +155,6 @@ func getEdit(d *codec.Decoder) *Edit {
 	edit.Replaced, edit.Reclaimed = codec.GetList(d, tree.GetNodeID), codec.GetList(d, tree.GetNodeID)
 	edit.CreatedLinks = codec.GetList(d, (*codec.Decoder).GetString)
 	edit.SweptRevision, edit.FrozenStart, edit.IsCopied = d.GetUint(), d.GetString(), d.GetBool()
-	edit.Compaction, edit.Purge = getCompaction(d), getPurge(d)
+	edit.Compaction, edit.Purge = getCompaction(d), GetPurge(d)
 	return edit
 }

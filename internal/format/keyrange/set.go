@@ -52,7 +52,7 @@ func (s Set) IntersectRange(keys Range) (shared Set) {
 	return shared
 }
 
-// DivideRange cuts keys, which must have an end, at the bounds of s. It yields each piece and whether that is in s.
+// DivideRange cuts keys at the bounds of s. It yields each piece and whether that is in s.
 func (s Set) DivideRange(keys Range) iter.Seq2[Range, bool] {
 	return func(yield func(Range, bool) bool) {
 		start := keys.Start
@@ -60,15 +60,17 @@ func (s Set) DivideRange(keys Range) iter.Seq2[Range, bool] {
 			if start < member.Start && !yield(Range{start, member.Start}, false) || !yield(member, true) {
 				return
 			}
-			start = member.End
+			if start = member.End; start == "" {
+				return
+			}
 		}
-		if start < keys.End {
+		if keys.EndsAfter(start) {
 			yield(Range{start, keys.End}, false)
 		}
 	}
 }
 
-// SubtractSet returns the keys of s, whose ranges must have an end, that are not in other.
+// SubtractSet returns the keys of s that are not in other.
 func (s Set) SubtractSet(other Set) (difference Set) {
 	for _, member := range s {
 		for piece, isShared := range other.DivideRange(member) {

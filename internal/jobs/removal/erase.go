@@ -114,13 +114,14 @@ func (r Remover) EraseVersions(ctx context.Context, stages ...[]head.Purge) erro
 	return r.eraseStartKeys(ctx, slices.Concat(stages...))
 }
 
-func (r Remover) eraseStages(ctx context.Context, stages [][]head.Purge) error {
+func (r Remover) eraseStages(ctx context.Context, stages [][]head.Purge) (err error) {
 	purges := slices.Concat(stages...)
 	if err := r.prepareErasure(ctx, purges); err != nil {
 		return err
 	}
+	var logged []head.Purge
 	for index, stage := range stages {
-		if err := r.runPurges(ctx, stage, maxErasureStepCount); err != nil {
+		if logged, err = r.runPurges(ctx, stage, maxErasureStepCount); err != nil {
 			return err
 		}
 		var scrub sync.WaitGroup
@@ -137,6 +138,10 @@ func (r Remover) eraseStages(ctx context.Context, stages [][]head.Purge) error {
 		}
 	}
 	if err := bulk.ReclaimAbandonedLoads(ctx, r.partitions.Store, r.partitions.Directory.Names.ID); err != nil {
+		return err
+	}
+	// That includes the entries of an interrupted attempt, whose keys this one may no longer derive.
+	if err := r.unlogErasures(ctx, logged); err != nil {
 		return err
 	}
 	return r.logErasedKeys(ctx, purges)

@@ -161,7 +161,7 @@ func EraseDefinition(ctx context.Context, e *engine.Engine, record jobs.Record) 
 		return nil // A replay succeeds there too. The next erasure removes the definition.
 	}
 	if err == nil {
-		err = r.runPurges(ctx, purges, maxErasureStepCount)
+		_, err = r.runPurges(ctx, purges, maxErasureStepCount)
 	}
 	if err != nil {
 		return err

@@ -56,7 +56,8 @@ func (r Remover) TrimVersions(ctx context.Context, purges ...head.Purge) error {
 	if err := r.settleCommits(ctx, purges); err != nil {
 		return err
 	}
-	return r.runPurges(ctx, purges, maxTrimStepCount)
+	_, err := r.runPurges(ctx, purges, maxTrimStepCount)
+	return err
 }
 
 func getAllRanges(purges []head.Purge) keyrange.Set {
@@ -68,10 +69,18 @@ func getAllRanges(purges []head.Purge) keyrange.Set {
 }
 
 // runPurges gives each head its parts of purges, and waits for them. They read the leaves of up to maxStepCount compaction steps at once.
-func (r Remover) runPurges(ctx context.Context, purges []head.Purge, maxStepCount int64) error {
+// logged is the purge log, once that had them.
+func (r Remover) runPurges(ctx context.Context, purges []head.Purge, maxStepCount int64) (logged []head.Purge, err error) {
+	purges = slices.Clone(purges)
+	for index := range purges {
+		purges[index].ID = r.partitions.NewRequestID()
+	}
+	if logged, err = r.logPurges(ctx, purges); err != nil {
+		return nil, err
+	}
 	stepLeafCount := int64(r.partitions.Settings.CompactionLeafCount)
 	leaves := semaphore.NewWeighted(maxStepCount * stepLeafCount)
-	return background.RunParallel(ctx, len(purges), func(ctx context.Context, index int) error {
+	return logged, background.RunParallel(ctx, len(purges), func(ctx context.Context, index int) error {
 		return r.partitions.VisitHeads(ctx, purges[index].Ranges, func(ctx context.Context, view *partition.View, part keyrange.Set) (*partition.View, error) {
 			leafCount := stepLeafCount
 			if part[0].IsSingleKey() {
@@ -86,7 +95,7 @@ func (r Remover) runPurges(ctx context.Context, purges []head.Purge, maxStepCoun
 				for size := 0; count < len(part) && size < maxPurgeSize; count++ {
 					size += len(part[count].Start)
 				}
-				purge.ID, purge.Ranges, part = r.partitions.NewRequestID(), part[:count], part[count:]
+				purge.Ranges, part = part[:count], part[count:]
 				if err := r.runPurge(ctx, purge); err != nil {
 					return nil, err
 				}

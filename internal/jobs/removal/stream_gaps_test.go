@@ -134,6 +134,20 @@ func TestImportOfOnlyExpiredAppendsReportsGap(t *testing.T) {
 	})
 }
 
+func TestImportOfOwnHistoryKeepsGap(t *testing.T) {
+	runInDatabase(t, func(t *testing.T, d *database) {
+		d.requireError(d.db.DeclareRetention("jobs/", ledger.Retention{MaxAge: time.Hour, HistoryAge: 24 * time.Hour}), nil)
+		firstKey := d.appendJob()
+		d.appendJob()
+		d.applyRetentionAfter(2 * time.Hour)
+		d.appendJob()
+		var export bytes.Buffer
+		d.requireError(getError(admin.ExportRecords(t.Context(), d.db, &export, admin.ExportOptions{Prefix: "jobs/", History: true})), nil)
+		d.requireError(getError(admin.ImportRecords(t.Context(), d.GetStore(), bytes.NewReader(export.Bytes()), admin.ImportOptions{JobID: jobtest.NewID(), Overwrite: true})), nil)
+		d.requireError(getError(d.listJobsAfter(firstKey)), ledger.ErrHistoryUnavailable)
+	})
+}
+
 // Events 0 to 3 expire, and an import returns event 0. Version 0.4 then exports no expiry.
 func TestExportWithoutExpiriesRefusesPositionsAfterReturnedEvent(t *testing.T) {
 	runInDatabase(t, func(t *testing.T, d *database) {

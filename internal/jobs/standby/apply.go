@@ -2,7 +2,6 @@ package standby
 
 import (
 	"context"
-	"errors"
 	"slices"
 
 	"github.com/nuvola-fleet/ledger/internal/base/background"
@@ -10,44 +9,42 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
 	"github.com/nuvola-fleet/ledger/internal/format/tree"
 	"github.com/nuvola-fleet/ledger/internal/jobs"
-	"github.com/nuvola-fleet/ledger/internal/jobs/removal"
 	"github.com/nuvola-fleet/ledger/internal/partition"
 )
 
 // One request has up to maxCopySize bytes, and up to maxUploadCount external values.
 const maxCopySize, maxUploadCount = 1 << 20, 32
 
-// applyPass finishes r.pass, however much of it other processes have applied. Purges
+// applyPass finishes r.pass, however much of it other processes have applied, and starts its purges. Those
 // follow the checkpoint, because the versions that they remove may be current in the previous one.
 func (r *Replica) applyPass(ctx context.Context) error {
-	hasPurges := false
+	var purges block
+	purgeSize := 0
 	err := r.visitBlocks(ctx, func(requests block) error {
+		for _, request := range requests {
+			if isPurge(request) {
+				purges, purgeSize = append(purges, request), purgeSize+request.Edit.Purge.GetSize()
+			}
+		}
 		return background.RunParallel(ctx, len(requests), func(ctx context.Context, index int) error {
 			return r.applyRequest(ctx, requests[index])
 		})
 	})
 	if err == nil {
-		err = r.publishCheckpoint(ctx, r.pass)
+		err = r.publishCheckpoint(ctx, r.pass, len(purges) > 0)
 	}
 	if err == nil {
-		err = r.visitBlocks(ctx, func(requests block) error {
-			hasPurges = hasPurges || slices.ContainsFunc(requests, isPurge)
-			return r.runPurges(ctx, requests)
-		})
+		err = r.startPurges(ctx, purges)
 	}
-	if err != nil || !hasPurges && r.pass.BlockCount == 0 && (!r.pass.IsSealed || len(r.pass.LastBlock) == 0) {
+	waits := r.pass.IsSealed || purgeSize > maxCarriedSize
+	if err == nil && waits {
+		err = r.waitForPurges()
+	}
+	if err != nil || r.pass.BlockCount == 0 && (!waits || len(r.pass.LastBlock) == 0) {
 		return err
 	}
-	// The next pass may be far away, and these requests name erased keys, or must not outlast a promotion.
-	cleared := r.pass
-	cleared.BlockPrefix, cleared.BlockCount, cleared.LastBlock = "", 0, nil
-	if err = r.storePass(ctx, cleared); err == nil || errors.Is(err, errPassLost) {
-		err = errors.Join(err, r.scrubScratch(ctx))
-	}
-	return err
+	return r.clearPass(ctx, r.pass.settings)
 }
-
-func isPurge(request *head.Request) bool { return len(request.Edit.Purge.Ranges) > 0 }
 
 func (r *Replica) applyRequest(ctx context.Context, request *head.Request) error {
 	switch {
@@ -73,27 +70,6 @@ func (r *Replica) applyRequest(ctx context.Context, request *head.Request) error
 		}
 		return view, err
 	})
-}
-
-func (r *Replica) runPurges(ctx context.Context, requests block) error {
-	var trims, erasures []head.Purge
-	for _, request := range requests {
-		if purge := request.Edit.Purge; purge.Removal == head.RemovalTrimmed && !(head.HistoryFloor{Pattern: purge.Pattern}).IsErasure() {
-			trims = append(trims, purge)
-		} else if isPurge(request) {
-			erasures = append(erasures, purge)
-		}
-	}
-	remover := removal.NewRemover(r.engine)
-	if len(trims) > 0 {
-		if err := remover.TrimVersions(ctx, trims...); err != nil {
-			return err
-		}
-	}
-	if len(erasures) == 0 {
-		return nil
-	}
-	return remover.EraseVersions(ctx, erasures)
 }
 
 // copyVersions gives each head its versions in order, and serves all heads at once.

@@ -14,6 +14,7 @@ import (
 
 	"github.com/nuvola-fleet/ledger/internal/base/background"
 	"github.com/nuvola-fleet/ledger/internal/base/failure"
+	"github.com/nuvola-fleet/ledger/internal/engine"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
 	"github.com/nuvola-fleet/ledger/internal/format/tree"
@@ -25,7 +26,7 @@ const (
 	maxBlockSize, maxWrittenBlockCount = 8 << 20, 4
 	// A scan holds back up to maxPendingCount versions, and loads their external values at once.
 	maxPendingCount = 32
-	// maxScanCount bounds the partitions that a capture reads at once.
+	// maxScanCount bounds the partitions that a capture reads at once, and the parts of each.
 	maxScanCount = 128
 )
 
@@ -35,8 +36,9 @@ var errOvertaken = errors.New("a removal has overtaken the capture")
 // capture reads the increment of a backup with history: the primary's versions in (since, next.Timestamp].
 type capture struct {
 	*Replica
-	source read.Reader
-	since  uint64
+	primary *engine.Engine
+	source  read.Reader
+	since   uint64
 
 	// writers bounds the full blocks in memory.
 	writers *semaphore.Weighted
@@ -51,11 +53,14 @@ type capture struct {
 // capturePass returns the pass that follows c.pass. If the primary is unchanged, that has the same timestamp.
 func (c *capture) capturePass(ctx context.Context) (stagedPass, error) {
 	c.next = stagedPass{
-		CurrentAt: c.partitions.Settings.GetWallMicros(), NextSequence: c.pass.NextSequence,
+		CurrentAt: c.partitions.Settings.GetWallMicros(), NextSequence: c.pass.NextSequence, LastBlock: c.listUnfinishedPurges(),
 		BlockPrefix: fmt.Sprintf("%s%016x-", c.getBlockPrefix(c.since), c.partitions.Settings.GetRandom()),
 	}
 	c.source.IgnoresFloors, c.writers = true, semaphore.NewWeighted(maxWrittenBlockCount)
 	ranges, err := c.selectTimestamp(ctx)
+	if err == nil {
+		c.next.settings, err = loadSettings(ctx, c.primary)
+	}
 	if err != nil || c.next.Timestamp == c.since {
 		return c.next, err
 	}
@@ -76,8 +81,8 @@ func (c *capture) selectTimestamp(ctx context.Context) (ranges []keyrange.Range,
 	maxClock := uint64(0)
 	err = c.source.Partitions.VisitHeads(ctx, keyrange.Set{copiedKeys}, func(ctx context.Context, view *partition.View, part keyrange.Set) (*partition.View, error) {
 		timestamp, err := c.source.FindMaxCommitTimestamp(ctx, partition.Segment{Keys: part[0], View: view})
-		if view.Head.PurgeClock >= c.since {
-			timestamp = max(timestamp, view.Head.PurgeClock+1)
+		if purges := view.Head.PurgeClocks.SelectSince(c.since); len(purges) > 0 {
+			timestamp = max(timestamp, purges[0].Clock+1)
 		}
 		c.mutex.Lock()
 		defer c.mutex.Unlock()
@@ -90,37 +95,60 @@ func (c *capture) selectTimestamp(ctx context.Context) (ranges []keyrange.Range,
 	return ranges, err
 }
 
-// checkWasPurged advances the clocks of keys first. A purge that it misses then has a PurgeClock at or above the next pass's since.
-func (c *capture) checkWasPurged(ctx context.Context, keys keyrange.Range) (wasPurged bool, err error) {
+// listPurgeIDs advances the clocks of keys first. A purge that it misses then has a clock at or above the next pass's since.
+func (c *capture) listPurgeIDs(ctx context.Context, keys keyrange.Range) (ids []uint64, err error) {
 	partitions := c.source.Partitions
-	for rest := keys; !rest.IsEmpty() && err == nil; {
-		var view *partition.View
-		if view, err = partitions.LoadHead(ctx, rest.Start, partition.Freshness{}); err == nil {
+	for rest := keys; !rest.IsEmpty(); {
+		view, err := partitions.LoadHead(ctx, rest.Start, partition.Freshness{})
+		if err == nil {
 			view, err = partitions.AdvanceClock(ctx, view, rest.Start, c.next.Timestamp)
 		}
 		if err != nil {
+			return nil, err
+		}
+		for _, purge := range view.Head.PurgeClocks.SelectSince(c.since) {
+			ids = append(ids, purge.ID)
+		}
+		if rest.Start = view.Keys.End; rest.Start == "" {
 			break
 		}
-		if wasPurged = wasPurged || view.Head.PurgeClock >= c.since; view.Keys.End == "" {
-			break
-		}
-		rest.Start = view.Keys.End
 	}
-	return wasPurged, err
+	return ids, nil
 }
 
+// captureRange copies the new versions of one partition, and compares the keys that its purges may have changed.
 func (c *capture) captureRange(ctx context.Context, keys keyrange.Range) error {
-	wasPurged, err := c.checkWasPurged(ctx, keys)
+	purgeIDs, err := c.listPurgeIDs(ctx, keys)
 	if err != nil {
 		return err
 	}
-	scan, s := read.VersionScan{Keys: keys, After: c.since, Timestamp: c.next.Timestamp}, &rangeScan{capture: c}
-	addVersion := s.addVersion
-	var compared *comparison
-	if wasPurged {
-		compared = newComparison(ctx, s, keys)
+	compared, err := c.selectComparedKeys(ctx, keys, purgeIDs)
+	if err != nil {
+		return err
+	}
+	var parts []*rangeScan
+	scans, scanContext := errgroup.WithContext(ctx)
+	scans.SetLimit(maxScanCount)
+	for part, isCompared := range compared.DivideRange(keys) {
+		scan := &rangeScan{capture: c}
+		parts = append(parts, scan)
+		scans.Go(func() error { return scan.scanVersions(scanContext, part, isCompared, purgeIDs) })
+	}
+	if err := scans.Wait(); err != nil || len(purgeIDs) == 0 {
+		return err
+	}
+	return c.stageRemovals(ctx, keys, parts)
+}
+
+// scanVersions reads keys. Unless it compares them, no purge but those of purgeIDs may have changed their head.
+func (s *rangeScan) scanVersions(ctx context.Context, keys keyrange.Range, isCompared bool, purgeIDs []uint64) error {
+	scan, addVersion := read.VersionScan{Keys: keys, Timestamp: s.next.Timestamp}, s.addVersion
+	if isCompared {
+		compared := newComparison(ctx, s, keys)
 		defer compared.stopScan()
-		scan.After, addVersion = 0, compared.addVersion
+		addVersion = compared.addVersion
+	} else {
+		scan.After, scan.CheckView = s.since, func(view *partition.View) error { return s.checkPurges(ctx, view, purgeIDs) }
 	}
 	var addErr error
 	var last tree.Entry
@@ -132,23 +160,37 @@ func (c *capture) captureRange(ctx context.Context, keys keyrange.Range) error {
 		}
 		return addErr == nil
 	}
-	report, err := c.source.RunVersionScan(read.WithoutValues(ctx), scan, visit)
+	report, err := s.source.RunVersionScan(read.WithoutValues(ctx), scan, visit)
 	if err != nil || addErr != nil || !visit(tree.Entry{}) {
 		return cmp.Or(addErr, err)
 	}
-	if len(report.Gaps)+len(report.IncompleteKeys) > 0 || report.Floors.GetMinTimestamp(keys, head.FloorFilter{IncludesRecords: true}) > c.next.Timestamp {
+	if s.floors = report.Floors; len(report.IncompleteKeys) > 0 || s.floors.GetMinTimestamp(keys, head.FloorFilter{IncludesRecords: true}) > s.next.Timestamp {
 		return errOvertaken
-	}
-	if compared != nil {
-		return compared.finishComparison(ctx, report.Floors)
 	}
 	return nil
 }
 
-// rangeScan collects the new versions of one partition.
+// checkPurges returns errOvertaken if view, or a later revision of its keys, has a recent purge that is not among knownIDs.
+func (c *capture) checkPurges(ctx context.Context, view *partition.View, knownIDs []uint64) (err error) {
+	segments := []partition.Segment{{View: view}}
+	if view.Head == nil {
+		segments, err = c.source.Partitions.LoadRange(ctx, view.Keys, c.source.Partitions.RequireFresh())
+	}
+	for _, segment := range segments {
+		if slices.ContainsFunc(segment.View.Head.PurgeClocks.SelectSince(c.since), func(purge head.PurgeClock) bool { return !slices.Contains(knownIDs, purge.ID) }) {
+			return errOvertaken
+		}
+	}
+	return err
+}
+
+// rangeScan collects the new versions of a part of one partition.
 type rangeScan struct {
 	*capture
 	pending []tree.Entry
+	floors  head.HistoryFloors
+	// removed has the keys whose oldest versions the primary lacks, and stubbed those whose values it has replaced with stubs.
+	removed, stubbed []purgedKeys
 }
 
 // addVersion takes the versions in the order of a scan, and then the zero value.
@@ -190,11 +232,7 @@ func (c *capture) addVersions(ctx context.Context, versions []tree.Entry) (err e
 }
 
 func (c *capture) addRequest(ctx context.Context, request *head.Request) error {
-	size := 0
-	for _, keys := range request.Edit.Purge.Ranges {
-		size += len(keys.Start) + len(keys.End)
-	}
-	return c.addToBlock(ctx, size, func() { c.next.LastBlock = append(c.next.LastBlock, request) })
+	return c.addToBlock(ctx, request.Edit.Purge.GetSize(), func() { c.next.LastBlock = append(c.next.LastBlock, request) })
 }
 
 // addToBlock calls add under the mutex. If the block is full, it begins another first, and stores the full one while the other scans continue.

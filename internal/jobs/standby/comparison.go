@@ -7,33 +7,54 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/cespare/xxhash/v2"
+
 	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
 	"github.com/nuvola-fleet/ledger/internal/format/tree"
+	"github.com/nuvola-fleet/ledger/internal/jobs"
+	"github.com/nuvola-fleet/ledger/internal/partition"
 	"github.com/nuvola-fleet/ledger/internal/read"
 )
 
-// A purge leaves no record of what it has removed, because that would name the erased keys. After
-// one, a pass therefore compares all versions of that partition with the standby's, and purges the difference.
+// A purge can remove versions that the standby has not copied, such as the deletion of a value that it has. After
+// one, a pass therefore compares all versions of the purged keys with the standby's, and purges the difference.
 
 // maxPurgeRangeCount bounds the size of one purge.
 const maxPurgeRangeCount = 2048
 
+// selectComparedKeys returns the keys of the purges with ids, or all of keys if one is unknown. A trim of versions that
+// had ended in the standby needs no comparison, which would read whole tables: it stages that for the standby to repeat.
+func (c *capture) selectComparedKeys(ctx context.Context, keys keyrange.Range, ids []uint64) (keyrange.Set, error) {
+	var compared []keyrange.Range
+	for _, id := range ids {
+		purge, isFound, err := c.hints.findPurge(ctx, c.primary, id)
+		if err != nil || !isFound {
+			return keyrange.Set{keys}, err
+		}
+		purge.ID, purge.Ranges, purge.MaxStatusTimestamp = id^xxhash.Sum64String(keys.Start+keys.End), purge.Ranges.IntersectRange(keys), 0
+		if purge.Removal != head.RemovalTrimmed || purge.MaxEndTimestamp > c.since {
+			compared = append(compared, purge.Ranges...)
+		} else if len(purge.Ranges) > 0 && c.runs[purge.ID] == nil {
+			if err := c.addRequest(ctx, &head.Request{Kind: head.KindPurge, Edit: &head.Edit{Purge: purge}}); err != nil {
+				return nil, err
+			}
+		}
+	}
+	return keyrange.NewSet(compared...), nil
+}
+
 // comparison walks the versions of one range in both databases.
 type comparison struct {
 	*rangeScan
-	keys keyrange.Range
 	// stored is the standby's next version. Its key is empty at the end.
 	stored     tree.Entry
 	pullStored func() (tree.Entry, bool)
 	stopScan   func()
-	// storedFloors and storedErr are set when the standby's scan ends.
-	storedFloors head.HistoryFloors
-	storedErr    error
+	// storedErr is set when the standby's scan ends.
+	storedErr error
 
 	current keyState
-	// removed has the keys whose oldest versions the primary lacks, and stubbed those whose values it has replaced with stubs.
-	removed, stubbed []purgedKeys
 	// unaffectedLimit is the lowest purgedKeys.limit of the keys since the last of removed.
 	unaffectedLimit uint64
 }
@@ -57,11 +78,11 @@ type keyState struct {
 }
 
 func newComparison(ctx context.Context, scan *rangeScan, keys keyrange.Range) *comparison {
-	c := &comparison{rangeScan: scan, keys: keys}
+	c := &comparison{rangeScan: scan}
 	reader := scan.engine.GetReader()
 	reader.IgnoresFloors = true
 	c.pullStored, c.stopScan = iter.Pull(func(yield func(tree.Entry) bool) {
-		c.storedFloors, c.storedErr = reader.ScanVersions(read.WithoutValues(ctx), keys, scan.since, yield)
+		_, c.storedErr = reader.ScanVersions(read.WithoutValues(ctx), keys, scan.since, yield)
 	})
 	c.stored, _ = c.pullStored()
 	return c
@@ -152,24 +173,37 @@ func (c *comparison) finishKey() {
 	c.removed = append(c.removed, k.removal)
 }
 
-// finishComparison stages the primary's new floors, and the purges.
-func (c *comparison) finishComparison(ctx context.Context, floors head.HistoryFloors) error {
+// stageRemovals stages the floors that a head of the standby lacks, and the purges that parts, which divide keys, have found.
+func (c *capture) stageRemovals(ctx context.Context, keys keyrange.Range, parts []*rangeScan) error {
+	var floors head.HistoryFloors
+	var removed, stubbed []purgedKeys
+	for _, part := range parts {
+		floors, removed, stubbed = floors.AddFloors(part.floors...), append(removed, part.removed...), append(stubbed, part.stubbed...)
+	}
+	segments, err := c.partitions.LoadRange(ctx, keys, c.partitions.RequireFresh())
+	if err != nil {
+		return err
+	}
 	var requests []*head.Request
 	for _, floor := range floors {
 		floor.Revision, floor.StatusBound = 0, 0 // They count the primary's revisions.
-		if floor.Timestamp == 0 || slices.ContainsFunc(c.storedFloors, func(stored head.HistoryFloor) bool { return stored.ImpliesFloor(floor) }) {
+		if floor.Timestamp == 0 || !slices.ContainsFunc(segments, func(segment partition.Segment) bool {
+			return floor.Keys.OverlapsRange(segment.Keys) && !slices.ContainsFunc(segment.View.HistoryFloors, func(stored head.HistoryFloor) bool { return stored.ImpliesFloor(floor) })
+		}) {
 			continue
 		}
-		if floor.Removal == head.RemovalTrimmed && !floor.IsErasure() && floor.Timestamp > c.since {
+		// Each erasure trims its own job.
+		if floor.Removal == head.RemovalTrimmed && !floor.IsErasure() && floor.Timestamp > c.since && !jobs.GetUnfinishedKeys().ContainsRange(floor.Keys) {
 			c.partitions.Settings.Logger.WarnContext(ctx, "ledger: a retention policy has removed versions before the standby copied them; its history starts at the floor",
 				"checkpoint", c.since, "floor", floor.Timestamp)
 		}
-		requests = append(requests, &head.Request{Kind: head.KindPurge, Span: floor.Keys.IntersectRange(c.keys), Edit: &head.Edit{Compaction: head.Compaction{Floor: floor}}})
+		requests = append(requests, &head.Request{Kind: head.KindPurge, Span: floor.Keys.IntersectRange(keys), Edit: &head.Edit{Compaction: head.Compaction{Floor: floor}}})
 	}
 	purges := slices.Concat(
-		planPurges(c.removed, func(removed purgedKeys) (head.HistoryFloor, bool) { return findFloor(floors, removed) }),
-		planPurges(c.stubbed, func(purgedKeys) (head.HistoryFloor, bool) { return head.HistoryFloor{}, true }))
+		planPurges(removed, func(removed purgedKeys) (head.HistoryFloor, bool) { return findFloor(floors, removed) }),
+		planPurges(stubbed, func(purgedKeys) (head.HistoryFloor, bool) { return head.HistoryFloor{}, true }))
 	for _, purge := range purges {
+		purge.ID = c.partitions.NewRequestID()
 		requests = append(requests, &head.Request{Kind: head.KindPurge, Edit: &head.Edit{Purge: purge}})
 	}
 	for _, request := range requests {

@@ -11,6 +11,7 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/base/failure"
 	"github.com/nuvola-fleet/ledger/internal/format/codec"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
+	"github.com/nuvola-fleet/ledger/internal/registry"
 	"github.com/nuvola-fleet/ledger/internal/storeio"
 	"github.com/nuvola-fleet/ledger/objectstore"
 )
@@ -23,6 +24,7 @@ type stagedPass struct {
 	BlockPrefix                        string
 	BlockCount                         uint64
 	LastBlock                          block
+	settings
 	// IsSealed means that no pass follows.
 	IsSealed bool
 	// PrimaryFence is the result of Primary.LoadFence before the sealed pass, or 0 for a forced promotion.
@@ -65,6 +67,8 @@ func (p stagedPass) encodePass() []byte {
 		p.LastBlock.putBlock(e)
 		e.PutBool(p.IsSealed)
 		e.PutUint(p.PrimaryFence)
+		codec.PutList(e, p.Policies, registry.PutPolicy)
+		e.PutUint(p.ClockOffsetVersion)
 	})
 }
 
@@ -75,6 +79,7 @@ func (r *Replica) decodePass(object objectstore.Object) error {
 	err := openPayload(getPassName(r.getNames()), object.Body, func(d *codec.Decoder) {
 		p.Timestamp, p.CurrentAt, p.NextSequence, p.BlockCount = d.GetUint(), d.GetUint(), d.GetUint(), d.GetUint()
 		p.BlockPrefix, p.LastBlock, p.IsSealed, p.PrimaryFence = d.GetString(), getBlock(d), d.GetBool(), d.GetUint()
+		p.settings = settings{codec.GetList(d, registry.GetPolicy), d.GetUint()}
 	})
 	if err == nil {
 		r.pass = p

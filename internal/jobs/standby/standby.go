@@ -5,7 +5,8 @@
 //   - One conditional PUT stages a pass. It succeeds only if the previous pass is completely applied and no promotion has sealed that.
 //   - Only staged requests reach the heads, and each takes effect once. Any process can therefore finish any pass, at any later time.
 //   - A checkpoint is published only when all heads have its versions and history floors. Readers see no later version.
-//   - A promotion seals the last staged pass and finishes it. A paused process can then only repeat what has been applied.
+//   - Each pass has the unfinished purges of its predecessor.
+//   - A promotion seals the last staged pass and finishes it, with its purges. A paused process can then only repeat what has been applied.
 //
 // None of them depends on a clock, or on which process is active.
 package standby
@@ -15,6 +16,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/nuvola-fleet/ledger/internal/base/atomicmax"
@@ -55,6 +57,11 @@ type Replica struct {
 	partitions *partition.Manager
 	// pass is the staged pass as it was last read or written.
 	pass stagedPass
+	// purges are those of pass, once that is applied. runs has their attempts, by ID.
+	purges     block
+	runs       map[uint64]*purgeRun
+	hints      *purgeHints
+	goroutines sync.WaitGroup
 }
 
 // OpenReplica returns failure.ErrInvalidArgument unless the database of e is a standby.
@@ -63,15 +70,24 @@ func OpenReplica(e *engine.Engine) (*Replica, error) {
 	if partitions.Directory.Standby == nil {
 		return nil, fmt.Errorf("%w: the store holds a database that is not a standby, or has been promoted", failure.ErrInvalidArgument)
 	}
-	return &Replica{engine: e, partitions: partitions}, nil
+	return &Replica{engine: e, partitions: partitions, hints: &purgeHints{byID: map[uint64]purgeHint{}}}, nil
 }
 
 // PrepareDatabase makes load a standby. It must precede the creation of the database.
-func PrepareDatabase(ctx context.Context, load bulk.Load, first directory.Checkpoint) error {
-	if err := load.Client.CreateObject(ctx, getPassName(load.GetNames()), stagedPass{Timestamp: first.Timestamp}.encodePass()); err != nil {
+func PrepareDatabase(ctx context.Context, load bulk.Load, primary *engine.Engine, first directory.Checkpoint) error {
+	copied, err := loadSettings(ctx, primary)
+	var promotion directory.Checkpoint
+	if partitions := primary.GetReader().Partitions; err == nil {
+		promotion, err = directory.LoadCheckpoint(ctx, partitions.Store, partitions.Directory.Names)
+	}
+	if first.StoppedAncestors = promotion.ListStoppedAncestors(); err == nil {
+		// If the object exists, another process has stored an equivalent pass.
+		_, _, err = load.Client.SwapObject(ctx, storeio.Swap{Name: getPassName(load.GetNames()), Body: stagedPass{Timestamp: first.Timestamp, settings: copied}.encodePass()})
+	}
+	if err != nil {
 		return err
 	}
-	_, err := directory.GetCheckpointObject(load.Client, load.GetNames()).UpdateItems(ctx, func(stored []directory.Checkpoint) []directory.Checkpoint {
+	_, err = directory.GetCheckpointObject(load.Client, load.GetNames()).UpdateItems(ctx, func(stored []directory.Checkpoint) []directory.Checkpoint {
 		return append(stored, first)[:1]
 	})
 	return err
@@ -109,13 +125,10 @@ func (r *Replica) FollowPrimary(ctx context.Context, primary *engine.Engine, onC
 	ctx, cancel := context.WithCancelCause(ctx)
 	f := &follower{Replica: r, primary: primary}
 	defer r.partitions.Telemetry.ObserveGauge(telemetry.StandbyLag, "", f.getLagSeconds)()
-	watched := make(chan struct{})
-	go func() {
-		defer close(watched)
-		cancel(f.watchCheckpoint(ctx, onCheckpoint))
-	}()
+	r.goroutines.Go(func() { cancel(f.watchCheckpoint(ctx, onCheckpoint)) })
+	r.goroutines.Go(func() { r.hints.watchLog(ctx, primary) })
 	cancel(f.runPasses(ctx))
-	if <-watched; errors.Is(context.Cause(ctx), directory.ErrPromoted) {
+	if r.goroutines.Wait(); errors.Is(context.Cause(ctx), directory.ErrPromoted) {
 		return nil
 	}
 	return context.Cause(ctx)
@@ -167,7 +180,7 @@ func (f *follower) runPasses(ctx context.Context) (err error) {
 			err = f.moveProtection(ctx)
 		}
 		if err == nil {
-			_, err = f.runPass(ctx, f.primary)
+			err = f.runPass(ctx, f.primary)
 		}
 		switch {
 		case errors.Is(err, errPassLost):
@@ -211,11 +224,11 @@ func (f *follower) replaceProtection(ctx context.Context, next *removal.Protecti
 	f.protection, f.protectedAt = next, time.Now()
 }
 
-// runPass copies the changes since r.pass, which must be finished. isIdle means that the primary had none.
-func (r *Replica) runPass(ctx context.Context, primary *engine.Engine) (isIdle bool, err error) {
+// runPass copies the changes since r.pass, which must be applied.
+func (r *Replica) runPass(ctx context.Context, primary *engine.Engine) (err error) {
 	var next stagedPass
 	isComplete, err := removal.NewRemover(primary).RepeatPass(ctx, 0, maxCaptureCount, func() (bool, error) {
-		next, err = (&capture{Replica: r, source: primary.GetReader(), since: r.pass.Timestamp}).capturePass(ctx)
+		next, err = (&capture{Replica: r, primary: primary, source: primary.GetReader(), since: r.pass.Timestamp}).capturePass(ctx)
 		if errors.Is(err, errOvertaken) {
 			return false, nil
 		}
@@ -223,25 +236,37 @@ func (r *Replica) runPass(ctx context.Context, primary *engine.Engine) (isIdle b
 	})
 	switch {
 	case err != nil:
-		return false, err
+		return err
 	case !isComplete:
-		return false, fmt.Errorf("%w: removals have overtaken %d captures of the primary", failure.ErrRetryable, maxCaptureCount)
+		return fmt.Errorf("%w: removals have overtaken %d captures of the primary", failure.ErrRetryable, maxCaptureCount)
 	case next.Timestamp == r.pass.Timestamp:
-		return true, r.publishCheckpoint(ctx, next)
+		return r.finishIdlePass(ctx, next)
 	}
 	if err := r.storePass(ctx, next); err != nil {
 		if errors.Is(err, errPassLost) && next.BlockCount > 0 {
 			err = errors.Join(err, r.scrubScratch(ctx))
 		}
-		return false, err
+		return err
 	}
-	return false, r.applyPass(ctx)
+	return r.applyPass(ctx)
 }
 
-func (r *Replica) publishCheckpoint(ctx context.Context, applied stagedPass) error {
+// finishIdlePass follows a capture that has found no commit. The next pass may be far away, and finished purges name erased keys.
+func (r *Replica) finishIdlePass(ctx context.Context, idle stagedPass) error {
+	err := r.startPurges(ctx, r.purges)
+	if err == nil && (len(r.listUnfinishedPurges()) < len(r.purges) || !idle.equalsSettings(r.pass.settings)) {
+		err = r.clearPass(ctx, idle.settings)
+	}
+	if err != nil {
+		return err
+	}
+	return r.publishCheckpoint(ctx, idle, len(r.purges) > 0)
+}
+
+func (r *Replica) publishCheckpoint(ctx context.Context, applied stagedPass, hasPurges bool) error {
 	return r.updateCheckpoint(ctx, func(c *directory.Checkpoint) {
 		if applied.Timestamp >= c.Timestamp {
-			c.Timestamp, c.CurrentAt = applied.Timestamp, max(c.CurrentAt, applied.CurrentAt)
+			c.Timestamp, c.CurrentAt, c.HasPurges = applied.Timestamp, max(c.CurrentAt, applied.CurrentAt), hasPurges
 		}
 	})
 }
@@ -261,14 +286,23 @@ type Primary struct {
 	LoadFence func(context.Context) (uint64, error)
 }
 
-var errPrimaryChanged = fmt.Errorf("%w: the primary's read-only mode has been set again or turned off since the promotion began, so the standby may lack commits; replicate to a new standby, or force the promotion", failure.ErrInvalidArgument)
+// ErrForced refuses a planned promotion that cannot copy the primary's last commits.
+var ErrForced = fmt.Errorf("%w: a forced promotion has ended the replication, so the standby may lack commits and the primary may be writable; replicate to a new standby, or force the promotion", failure.ErrInvalidArgument)
+
+var errPrimaryChanged = fmt.Errorf("%w: the primary's read-only mode has been turned off since the promotion began, so the standby may lack commits; replicate to a new standby, or force the promotion", failure.ErrInvalidArgument)
 
 // Promote makes the standby an ordinary database. primary must refuse all writes, and loses no commit then.
 // If it is nil, the database keeps the last staged pass. A repetition finishes an interrupted call.
 func (r *Replica) Promote(ctx context.Context, primary *Primary) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer r.goroutines.Wait()
+	defer cancel()
 	err := errPassLost
 	for errors.Is(err, errPassLost) {
 		if err = r.sealPass(ctx, primary); err == nil {
+			if primary != nil && r.pass.PrimaryFence == 0 {
+				return ErrForced
+			}
 			err = r.applyPass(ctx)
 		}
 	}
@@ -294,11 +328,14 @@ func (r *Replica) Promote(ctx context.Context, primary *Primary) error {
 			return errors.Join(err, r.scrubScratch(ctx))
 		},
 	}
+	if !checkpoint.IsPromoted {
+		steps = append(steps, r.storeSettings)
+	}
 	if err := background.RunParallel(ctx, len(steps), func(ctx context.Context, index int) error { return steps[index](ctx) }); err != nil {
 		return err
 	}
 	// An operator can return to the primary while this call is paused, or before its repetition.
-	isLossless := primary != nil && r.pass.PrimaryFence != 0
+	isLossless := primary != nil
 	if isLossless && !checkpoint.IsPromoted {
 		if fence, err := primary.LoadFence(ctx); err != nil {
 			return err
@@ -308,7 +345,7 @@ func (r *Replica) Promote(ctx context.Context, primary *Primary) error {
 	}
 	if err := r.updateCheckpoint(ctx, func(c *directory.Checkpoint) {
 		if !c.IsPromoted {
-			c.IsPromoted, c.IsLossless = true, isLossless
+			c.IsPromoted, c.IsLossless, c.HasPurges = true, isLossless, false
 		}
 	}); err != nil {
 		return err
@@ -330,7 +367,7 @@ func (r *Replica) sealPass(ctx context.Context, primary *Primary) error {
 			return errPrimaryChanged
 		}
 		if err = r.applyPass(ctx); err == nil {
-			_, err = r.runPass(ctx, primary.Engine)
+			err = r.runPass(ctx, primary.Engine)
 		}
 		if err != nil {
 			return err
@@ -341,8 +378,9 @@ func (r *Replica) sealPass(ctx context.Context, primary *Primary) error {
 	return r.storePass(ctx, sealed)
 }
 
-// IsSealed reports whether a promotion has fixed the last pass.
-func (r *Replica) IsSealed(ctx context.Context) (bool, error) {
+// CheckIsSealed reports whether a promotion has fixed the last pass of the standby that e has opened.
+func CheckIsSealed(ctx context.Context, e *engine.Engine) (bool, error) {
+	r := &Replica{partitions: e.GetReader().Partitions}
 	err := r.loadPass(ctx)
 	return r.pass.IsSealed, err
 }

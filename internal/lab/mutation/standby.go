@@ -3,7 +3,7 @@ package mutation
 // standbyMutations break replication and promotion.
 var standbyMutations = []Mutation{
 	{"standby-reads-beyond-checkpoint", "admin", "TestPausedReplicatorWritesNothingAfterPromotion", []Edit{
-		{"internal/jobs/standby/apply.go", `hasPurges := false`, `hasPurges := r.publishCheckpoint(ctx, r.pass) != nil`},
+		{"internal/jobs/standby/apply.go", `purgeSize := 0`, `purgeSize := 0; _ = r.publishCheckpoint(ctx, r.pass, false)`},
 	}},
 	{"standby-copies-version-twice", "internal/format/head", "TestOverlappingCopiesAddEachVersionOnce", []Edit{
 		{"internal/format/head/copy.go", `h.CopiedSequences.containsRange(SequenceRange{sequence, sequence + 1})`, `sequence == 0`},
@@ -15,12 +15,24 @@ var standbyMutations = []Mutation{
 		{"admin/standby.go", `options.Primary, true)`, `options.Primary, false)`},
 	}},
 	{"standby-ignores-purges", "admin", "TestStandbyHasVersionsAndRemovalsOfItsPrimary", []Edit{
-		{"internal/format/head/purge.go", `h.PurgeClock = h.Clock`, `h.PurgeClock = 0`},
+		{"internal/format/head/purge_clocks.go", `PurgeClock{id, h.Clock}`, `PurgeClock{id, 0}`},
+	}},
+	{"standby-misses-purge-during-capture", "admin", "TestErasureDuringCaptureLeavesNoDeletedValue", []Edit{
+		{"internal/jobs/standby/capture.go", `return !slices.Contains(knownIDs, purge.ID)`, `return false`},
+	}},
+	{"standby-drops-unfinished-purge", "admin", "TestStandbyFollowsCommitsDuringItsErasure", []Edit{
+		{"internal/jobs/standby/capture.go", `, LastBlock: c.listUnfinishedPurges()`, ``},
+	}},
+	{"purge-log-keeps-erased-keys", "admin", "TestRemovalsMakeReplicatorReadOnlyTheirKeys", []Edit{
+		{"internal/jobs/removal/erase.go", `r.unlogErasures(ctx, logged)`, `r.unlogErasures(ctx, logged[:0])`},
+	}},
+	{"planned-promotion-finishes-forced-one", "admin", "TestPlannedPromotionRefusesToFinishForcedOne", []Edit{
+		{"internal/jobs/standby/standby.go", `primary != nil && r.pass.PrimaryFence == 0`, `false`},
 	}},
 	{"standby-trusts-cached-catalog", "admin", "TestStandbyHasVersionsAndRemovalsOfItsPrimary", []Edit{
 		{"internal/catalog/cache.go", `Directory.Standby != nil &&`, `Directory.Standby == nil && false &&`},
 	}},
 	{"forced-promotion-accepts-later-cursor", "admin", "TestFeedCursorsAfterPromotion", []Edit{
-		{"internal/feed/origin.go", `promotion.IsLossless &&`, ``},
+		{"internal/partition/directory/standby.go", `if c.IsLossless {`, `if true {`},
 	}},
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/nuvola-fleet/ledger/internal/base/atomicmax"
 	"github.com/nuvola-fleet/ledger/internal/base/failure"
@@ -36,6 +37,18 @@ type Checkpoint struct {
 	Timestamp, CurrentAt uint64
 	// IsPromoted makes the checkpoint final. IsLossless means that the primary had stopped, and has no later commit.
 	IsPromoted, IsLossless bool
+	// HasPurges means that the standby still stores versions that the primary had removed by CurrentAt.
+	HasPurges bool
+	// StoppedAncestors is the ListStoppedAncestors of the primary.
+	StoppedAncestors []storeio.DatabaseID
+}
+
+// ListStoppedAncestors returns the databases that a lossless promotion has stopped, and all of whose commits this one has.
+func (c Checkpoint) ListStoppedAncestors() []storeio.DatabaseID {
+	if c.IsLossless {
+		return append(slices.Clone(c.StoppedAncestors), c.Primary)
+	}
+	return c.StoppedAncestors
 }
 
 // GetCheckpointObject returns the object whose only item is the Checkpoint. A database that never was a standby has none.
@@ -49,10 +62,16 @@ func GetCheckpointObject(client *storeio.Client, names storeio.Names) storeio.Li
 			e.PutUint(c.CurrentAt)
 			e.PutBool(c.IsPromoted)
 			e.PutBool(c.IsLossless)
+			e.PutBool(c.HasPurges)
+			codec.PutList(e, c.StoppedAncestors, func(e *codec.Encoder, id storeio.DatabaseID) { e.PutFixed(id[:]) })
 		},
 		GetItem: func(d *codec.Decoder) (c Checkpoint) {
 			d.GetFixed(c.Primary[:])
-			c.Location, c.Timestamp, c.CurrentAt, c.IsPromoted, c.IsLossless = d.GetString(), d.GetUint(), d.GetUint(), d.GetBool(), d.GetBool()
+			c.Location, c.Timestamp, c.CurrentAt, c.IsPromoted, c.IsLossless, c.HasPurges = d.GetString(), d.GetUint(), d.GetUint(), d.GetBool(), d.GetBool(), d.GetBool()
+			c.StoppedAncestors = codec.GetList(d, func(d *codec.Decoder) (id storeio.DatabaseID) {
+				d.GetFixed(id[:])
+				return id
+			})
 			return c
 		},
 	}

@@ -1,0 +1,72 @@
+package removal
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"github.com/nuvola-fleet/ledger/internal/base/failure"
+	"github.com/nuvola-fleet/ledger/internal/format/codec"
+	"github.com/nuvola-fleet/ledger/internal/format/head"
+	"github.com/nuvola-fleet/ledger/internal/storeio"
+)
+
+// A head keeps only the ID of a finished purge, because its ranges name the erased keys. The purge log has the whole purges
+// for a few seconds, so that a standby need not search the partition for them. It is a hint: a missing entry costs only that search.
+// Its first entry is empty. A database that never had a standby has no log.
+
+const maxLoggedPurgeCount, maxPurgeLogSize = 256, 4 << 20
+
+// updatePurgeLog treats a damaged log as an empty one, so that it stops no erasure.
+func (r Remover) updatePurgeLog(ctx context.Context, edit func([]head.Purge) []head.Purge) (logged []head.Purge, err error) {
+	object := storeio.ListObject[head.Purge]{
+		Client: r.partitions.Store, Name: r.partitions.Directory.Names.GetStandbyPrefix() + "purges", Kind: codec.KindStandby,
+		PutItem: head.PutPurge, GetItem: head.GetPurge,
+	}
+	err = r.runStep(ctx, func(ctx context.Context) (err error) {
+		if logged, err = object.UpdateItems(ctx, edit); errors.Is(err, failure.ErrCorrupt) {
+			return nil
+		}
+		return err
+	})
+	return logged, err
+}
+
+// logPurges precedes the first request of purges. It returns the whole log.
+func (r Remover) logPurges(ctx context.Context, purges []head.Purge) ([]head.Purge, error) {
+	return r.updatePurgeLog(ctx, func(logged []head.Purge) []head.Purge {
+		if len(logged) == 0 {
+			return nil
+		}
+		all := slices.Concat(omitPurges(logged[1:], purges), purges)
+		firstIndex := len(all)
+		for size := 0; firstIndex > max(len(all)-maxLoggedPurgeCount, 0); firstIndex-- {
+			if size += all[firstIndex-1].GetSize(); size > maxPurgeLogSize {
+				break
+			}
+		}
+		return append([]head.Purge{{}}, all[firstIndex:]...)
+	})
+}
+
+// unlogErasures removes those of purges that may name erased keys from the log.
+func (r Remover) unlogErasures(ctx context.Context, purges []head.Purge) (err error) {
+	if len(purges) > 0 {
+		_, err = r.ReadPurgeLog(ctx, purges)
+	}
+	return err
+}
+
+// ReadPurgeLog creates the log if it is missing, and returns its entries. It first removes those of expired that may name erased keys.
+func (r Remover) ReadPurgeLog(ctx context.Context, expired []head.Purge) ([]head.Purge, error) {
+	erasures := slices.DeleteFunc(slices.Clone(expired), func(purge head.Purge) bool { return purge.Removal == head.RemovalTrimmed })
+	return r.updatePurgeLog(ctx, func(logged []head.Purge) []head.Purge {
+		return append([]head.Purge{{}}, omitPurges(logged[min(len(logged), 1):], erasures)...)
+	})
+}
+
+func omitPurges(purges, omitted []head.Purge) []head.Purge {
+	return slices.DeleteFunc(purges, func(purge head.Purge) bool {
+		return slices.ContainsFunc(omitted, func(other head.Purge) bool { return other.ID == purge.ID })
+	})
+}
