@@ -172,4 +172,4 @@ A 4xx without `x-ms-error-code` has an unknown effect. Azure's ETags change with
 ## Directory buckets
 
 The adapter sorts a whole listing, so `ListPage` keeps its order and no caller changes. If real listings exceed the request timeout, drop the order from the contract
-and sort in `storeio.Client.ListObjects` and `listExports`. The stand-in has no directory-bucket mode: `directory_bucket_test.go` has a mock, which the SDK's client also uses.
+and sort in `storeio.Client.ListObjects` and `listExports`. The stand-in serves its objects under a second name, as a directory bucket, and the SDK's own client validates that. It replaced a mock that verified no signature and reversed only single pages.

@@ -35,7 +35,7 @@ type listEntry struct {
 	Size uint32
 }
 
-func (n *node) parseList(parameters url.Values) (operation, *s3Error) {
+func (n *node) parseList(bucket string, parameters url.Values) (operation, *s3Error) {
 	for name := range parameters {
 		switch name {
 		case "list-type", "prefix", "continuation-token", "start-after", "max-keys":
@@ -64,17 +64,24 @@ func (n *node) parseList(parameters url.Values) (operation, *s3Error) {
 	if failure := cmp.Or(validateName(query.Prefix), validateName(query.AfterName)); failure != nil {
 		return operation{}, failure
 	}
+	listObjects := n.store.ListObjects
+	if bucket == control.DirectoryBucket {
+		if failure := validateDirectoryList(parameters); failure != nil {
+			return operation{}, failure
+		}
+		listObjects = n.listInHashOrder
+	}
 	return operation{name: query.Prefix, execute: func(ctx context.Context, effectTime time.Time, _ bool) reply {
-		objects, err := n.store.ListObjects(ctx, query, effectTime)
+		objects, err := listObjects(ctx, query, effectTime)
 		if err != nil {
 			return newStoreErrorReply(err)
 		}
-		return newXMLReply(http.StatusOK, newListDocument(query.Prefix, objects, pageLength))
+		return newXMLReply(http.StatusOK, newListDocument(bucket, query.Prefix, objects, pageLength))
 	}}, nil
 }
 
-func newListDocument(prefix string, objects []disk.Object, pageLength int) listDocument {
-	document := listDocument{Name: control.Bucket, Prefix: prefix, MaxKeys: pageLength, IsTruncated: len(objects) > pageLength}
+func newListDocument(bucket, prefix string, objects []disk.Object, pageLength int) listDocument {
+	document := listDocument{Name: bucket, Prefix: prefix, MaxKeys: pageLength, IsTruncated: len(objects) > pageLength}
 	if document.IsTruncated {
 		objects = objects[:pageLength]
 		document.NextContinuationToken = base64.RawURLEncoding.EncodeToString([]byte(objects[pageLength-1].Name))

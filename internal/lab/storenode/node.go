@@ -14,6 +14,7 @@ import (
 	"net/http"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -93,6 +94,8 @@ type node struct {
 	injector  *injection.Injector
 	bodyBytes *semaphore.Weighted
 	processID string
+	// sessionsEndedAt is in Unix nanoseconds.
+	sessionsEndedAt atomic.Int64
 
 	// mutex guards the fields below.
 	mutex        sync.Mutex
@@ -134,6 +137,9 @@ func RunNode(ctx context.Context, options Options, onListening func()) error {
 // handleRequest authenticates a request and routes it.
 func (n *node) handleRequest(stream net.Conn, request *http.Request) reply {
 	arrivalTime := time.Now()
+	if bucket, _ := splitPath(request); bucket == control.DirectoryBucket {
+		return n.serveDirectoryBucket(request, arrivalTime)
+	}
 	if failure := n.verifier.verifyRequest(request, arrivalTime); failure != nil {
 		return newErrorReply(failure)
 	}
@@ -156,6 +162,9 @@ func (n *node) handleRequest(stream net.Conn, request *http.Request) reply {
 			n.store.SetIsolated(isIsolated)
 			return nil
 		})
+	case method == http.MethodPut && path == control.EndSessionsPath:
+		n.sessionsEndedAt.Store(arrivalTime.UnixNano())
+		return reply{status: http.StatusOK}
 	case method == http.MethodPut && path == control.LinkPath:
 		return serveSetting(request, func(bytesPerSecond float64) error {
 			n.store.GetLink().SetBandwidth(bytesPerSecond)

@@ -32,13 +32,13 @@ func splitPath(request *http.Request) (bucket, name string) {
 // such as ?acl or ?uploadId, a copy, or a range read.
 func (n *node) parseRequest(request *http.Request) (operation, *s3Error) {
 	bucket, name := splitPath(request)
-	if bucket != control.Bucket {
-		return operation{}, &s3Error{http.StatusNotFound, "NoSuchBucket", "The only bucket is " + control.Bucket + "."}
+	if bucket != control.Bucket && bucket != control.DirectoryBucket {
+		return operation{}, &s3Error{http.StatusNotFound, "NoSuchBucket", "The buckets are " + control.Bucket + " and " + control.DirectoryBucket + "."}
 	}
 	query := request.URL.Query()
 	query.Del("x-id") // The AWS SDK names the operation in it.
 	if name == "" && request.Method == http.MethodGet {
-		return n.parseList(query)
+		return n.parseList(bucket, query)
 	}
 	if failure := validateName(name); failure != nil {
 		return operation{}, failure

@@ -51,7 +51,7 @@ type errorDocument struct {
 	Message string
 }
 
-func newXMLReply[Document errorDocument | listDocument](status int, document Document) reply {
+func newXMLReply[Document errorDocument | listDocument | sessionDocument](status int, document Document) reply {
 	body, _ := xml.Marshal(document) // These types always marshal.
 	return reply{status: status, contentType: "application/xml", body: append([]byte(xml.Header), body...)}
 }

@@ -1,6 +1,7 @@
 package storenode
 
 import (
+	"cmp"
 	"crypto/hmac"
 	"crypto/sha256"
 	"encoding/hex"
@@ -28,7 +29,9 @@ const (
 // The AWS SDK only signs, and it chooses the signed headers itself.
 type signatureVerifier struct {
 	credentials control.Credentials
-	lastKey     atomic.Pointer[signingKey]
+	// service is the signing name, by default "s3".
+	service string
+	lastKey atomic.Pointer[signingKey]
 }
 
 type signingKey struct {
@@ -54,7 +57,7 @@ func (v *signatureVerifier) verifyRequest(request *http.Request, now time.Time) 
 	timestamp := request.Header.Get("X-Amz-Date")
 	signingTime, err := time.Parse("20060102T150405Z", timestamp)
 	signedHeaders := strings.Split(fields["SignedHeaders"], ";")
-	if err != nil || !strings.HasPrefix(scope, timestamp[:8]+"/") || !strings.HasSuffix(scope, "/s3/aws4_request") ||
+	if err != nil || !strings.HasPrefix(scope, timestamp[:8]+"/") || !strings.HasSuffix(scope, "/"+cmp.Or(v.service, "s3")+"/aws4_request") ||
 		!slices.Contains(signedHeaders, "host") {
 		return &s3Error{http.StatusBadRequest, "AuthorizationHeaderMalformed", "X-Amz-Date, the credential scope or SignedHeaders is invalid."}
 	}

@@ -14,11 +14,13 @@ import (
 	v4 "github.com/aws/aws-sdk-go-v2/aws/signer/v4"
 )
 
-// Bucket is the only bucket of a cluster.
-const Bucket = "ledger"
+// Bucket and DirectoryBucket are the two names of a cluster's objects. The second behaves like S3 Express One Zone.
+const Bucket, DirectoryBucket = "ledger", "ledger--use1-az4--x-s3"
 
 // Paths of a node's own endpoints. No S3 bucket name starts with '_'.
 const (
+	// EndSessionsPath takes a PUT, which makes the node refuse all earlier sessions of DirectoryBucket.
+	EndSessionsPath = "/_end-sessions"
 	// StatusPath answers GET with a NodeStatus.
 	StatusPath = "/_node/status"
 	// ProfilePath accepts a PUT of a JSON Profile.
