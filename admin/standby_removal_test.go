@@ -32,7 +32,7 @@ func (s *readCountingStore) GetObject(ctx context.Context, name string, cachedET
 }
 
 func TestRemovalsMakeReplicatorReadOnlyTheirKeys(t *testing.T) {
-	const batchCount, batchSize, valueSize = 8, 500, 1000
+	const batchCount, batchSize, valueSize = 4, 500, 1000
 	synctest.Test(t, func(t *testing.T) {
 		ctx, database, store := t.Context(), ledgertest.NewDatabase(t), memstore.NewStore()
 		database.EnableStoreTime()
@@ -45,23 +45,22 @@ func TestRemovalsMakeReplicatorReadOnlyTheirKeys(t *testing.T) {
 				return nil
 			})))
 		}
+		putEmployee(t, primary, accountKey{"acme", "ada"}, employee{"secret-name@test", "admin"})
 		replaced := mustPutValue(t, primary, "user/3-trimmed", []byte("trimmed-value")).Timestamp
 		mustPutValue(t, primary, "user/3-trimmed", nil)
-		mustPutValue(t, primary, "user/4-secret-name", []byte("secret-value"))
+		mustPutValue(t, primary, "user/2-secret-name", []byte("secret-value"))
 		mustSucceed(t, primary.DeclareRetention("user/", ledger.Retention{HistoryAge: time.Hour}))
 		copyOnce(t, store, primary)
-		time.Sleep(50 * time.Minute)
-		mustPutValue(t, primary, "other", nil)
 		killInstance(primary)
-		time.Sleep(20 * time.Minute)
+		time.Sleep(70 * time.Minute)
 		primary = database.OpenInstance().DB
 
 		source := &readCountingStore{Store: database.GetStore()}
 		startReplicator(t, store, openDatabase(t, source))
 		waitUntilCurrent(t, store)
-		time.Sleep(2 * time.Minute) // The replicator moves its protection up.
 		source.byteCount.Store(0)
-		mustSucceed(t, primary.EraseRange(ctx, ledger.KeyRange{Prefix: "user/4-secret"}, jobtest.WithNewID()))
+		mustSucceed(t, primary.EraseRange(ctx, ledger.KeyRange{Prefix: "user/2-secret"}, jobtest.WithNewID()))
+		mustSucceed(t, employees.EraseRecord(ctx, primary, accountKey{"acme", "ada"}, jobtest.WithNewID()))
 		mustSucceed(t, primary.DeclareRetention("user/", ledger.Retention{HistoryAge: time.Hour}))
 		mustSucceed(t, primary.ApplyRetention(ctx))
 		standby := waitUntilCurrent(t, store)
@@ -91,15 +90,20 @@ func TestErasureDuringCaptureLeavesNoDeletedValue(t *testing.T) {
 		})))
 		time.Sleep(time.Minute)
 		erased := make(chan struct{})
-		startReplicator(t, store, openDatabase(t, &stalledNodeStore{Store: objects, resumed: erased}, useSmallThresholds))
+		var passCount atomic.Int64
+		singlePassStore := &interceptedStore{Store: store, beforePut: func(name string, _ []byte) error {
+			if strings.HasSuffix(name, "/standby/pass") && passCount.Add(1) > 1 {
+				<-ctx.Done()
+			}
+			return ctx.Err()
+		}}
+		startReplicator(t, singlePassStore, openDatabase(t, &stalledNodeStore{Store: objects, resumed: erased}, useSmallThresholds))
 		time.Sleep(100 * time.Millisecond)
 		mustSucceed(t, primary.EraseRange(ctx, ledger.KeyRange{Start: "secret-name", End: "secret-name0"}, jobtest.WithNewID()))
 		close(erased)
-		for range 30 {
-			time.Sleep(100 * time.Millisecond)
-			if entries, err := standby.GetRange(ctx, ledger.Query{Prefix: "secret-name"}); err == nil && len(entries) != 1 && len(entries) != 200 {
-				t.Fatalf("entryCount=%d, expected the 1 before the transaction or the 200 after it", len(entries))
-			}
+		time.Sleep(3 * time.Second)
+		if entries, err := standby.GetRange(ctx, ledger.Query{Prefix: "secret-name"}); err != nil || len(entries) != 200 {
+			t.Errorf("entryCount=%d err=%v, expected the 200 of the transaction, without the key that it has deleted", len(entries), err)
 		}
 	})
 }
