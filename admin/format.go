@@ -38,8 +38,9 @@ type exportLine struct {
 	Replaced *exportFloor `json:"ledger_replaced_keys,omitempty"`
 	// ErasedKey names values that the exports before an incremental one may still have.
 	ErasedKey *exportErasedKey `json:"ledger_erased_key,omitempty"`
-	// ParentHeader is decoded only to refuse it.
-	ParentHeader json.RawMessage `json:"ledger_parent_export,omitempty"`
+	// ParentHeader and ParentIndexes are decoded only to refuse them.
+	ParentIndexes json.RawMessage `json:"indexes,omitempty"`
+	ParentHeader  json.RawMessage `json:"ledger_parent_export,omitempty"`
 
 	Namespace     Namespace `json:"namespace,omitempty"`
 	Key           *string   `json:"key,omitempty"`

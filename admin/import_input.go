@@ -85,7 +85,7 @@ func (p *inputParser) parseLine(line *exportLine) error {
 		p.bounds.onlyHeader = nil
 	}
 	switch {
-	case line.ParentHeader != nil:
+	case line.ParentHeader != nil || line.ParentIndexes != nil:
 		return fmt.Errorf(`%w: this is the export of one parent, for Group.ImportParent or "ledger table import-parent"`, ledger.ErrInvalidArgument)
 	case line.Header != nil:
 		if header := line.Header; line.Removal == "" && header.Version > 1 && !header.History && header.Since == 0 { // Version 0.1 had no retention.

@@ -78,7 +78,7 @@ func TestRemovalsMakeReplicatorReadOnlyTheirKeys(t *testing.T) {
 func TestErasureDuringCaptureLeavesNoDeletedValue(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		ctx, objects, store := t.Context(), memstore.NewStore(), memstore.NewStore()
-		primary := openDatabase(t, objects, useSmallThresholds)
+		primary := openDatabase(t, objects)
 		mustPutValue(t, primary, "secret-name", []byte("secret-value"))
 		standby := copyOnce(t, store, primary)
 		mustSucceed(t, getError(primary.RunTransaction(ctx, func(tx *ledger.Tx) error {
@@ -88,7 +88,10 @@ func TestErasureDuringCaptureLeavesNoDeletedValue(t *testing.T) {
 			}
 			return nil
 		})))
-		time.Sleep(time.Minute)
+		for range 20 { // Flushes move the deletion out of the head.
+			mustPutValue(t, primary, "secret-name0", make([]byte, 3000))
+			time.Sleep(time.Second)
+		}
 		erased := make(chan struct{})
 		var passCount atomic.Int64
 		singlePassStore := &interceptedStore{Store: store, beforePut: func(name string, _ []byte) error {
@@ -97,7 +100,7 @@ func TestErasureDuringCaptureLeavesNoDeletedValue(t *testing.T) {
 			}
 			return ctx.Err()
 		}}
-		startReplicator(t, singlePassStore, openDatabase(t, &stalledNodeStore{Store: objects, resumed: erased}, useSmallThresholds))
+		startReplicator(t, singlePassStore, openDatabase(t, &stalledNodeStore{Store: objects, resumed: erased}))
 		time.Sleep(100 * time.Millisecond)
 		mustSucceed(t, primary.EraseRange(ctx, ledger.KeyRange{Start: "secret-name", End: "secret-name0"}, jobtest.WithNewID()))
 		close(erased)
@@ -142,7 +145,7 @@ func TestStandbyFollowsCommitsDuringItsErasure(t *testing.T) {
 			t.Errorf("status=%+v err=%v, expected pending removals, and a checkpoint of at least %d", status, err, later)
 		}
 		cancel()
-		if <-done; strings.Contains(log.String(), "retention policy") {
+		if requireError(t, "the replicator", <-done, context.Canceled); strings.Contains(log.String(), "retention policy") {
 			t.Errorf("the replicator has logged %q, expected no warning without a policy", log.String())
 		}
 		promoteStandby(t, objects, admin.PromoteOptions{Force: true})

@@ -29,17 +29,19 @@ sample_lag() {
   done
 }
 
-# The workload reads no agent. The loop ends when the promotion has made the primary read-only.
-erase_agents() {
-  ledger --store "$primary_url" table scan orgs/agent --limit 1000 --json | jq -r '.key // empty | @tsv' | shuf | while read -r org agent; do
-    ledger --store "$primary_url" table erase orgs/agent "$org" "$agent" --job "erase-$org-$agent" --yes </dev/null >/dev/null 2>&1 || break
+# Each new member joins a loaded org. The loop ends when the promotion has made the primary read-only.
+erase_members() {
+  ledger --store "$primary_url" table scan orgs/member --limit 10000 --json | jq -r '.key[0] // empty' | shuf | while read -r org; do
+    name=erased-$RANDOM$RANDOM
+    ledger --store "$primary_url" table put orgs/member "$org" "$name" "{\"Email\":\"$RANDOM-$name@example.com\"}" </dev/null >/dev/null || break
+    ledger --store "$primary_url" table erase orgs/member "$org" "$name" --job "$name" --yes </dev/null >/dev/null 2>&1 || break
     echo >>"$erasures"
     sleep "$ERASURE_PAUSE"
   done
 }
 
 run_fleet "$@" --instances 2 --load-factor 0.01 --warm-up 1s --duration 1s >/dev/null # This loads the dataset.
-[ -z "${ERASURE_PAUSE:-}" ] || erase_agents &
+[ -z "${ERASURE_PAUSE:-}" ] || erase_members &
 [[ " $runs " != *" without "* ]] || run_benchmark "without a standby" "$@"
 [[ " $runs " = *" with "* ]] || exit 0
 SECONDS=0

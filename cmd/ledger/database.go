@@ -38,7 +38,7 @@ func runWithDatabase(command *cobra.Command, run func(db *ledger.DB) error, opti
 		return err
 	}
 	defer closeDatabase(command, db)
-	return printError(command, run(db))
+	return printError(command, runAndReportReplay(command, db, run))
 }
 
 func closeDatabase(command *cobra.Command, db *ledger.DB) {

@@ -43,6 +43,22 @@ func getJobOption(command *cobra.Command) ledger.JobOption {
 	return ledger.WithJobID(getJobID(command))
 }
 
+// runAndReportReplay calls run, and says so if the job of --job had already completed. Its output alone looks like that of a new job.
+func runAndReportReplay(command *cobra.Command, db *ledger.DB, run func(*ledger.DB) error) error {
+	if command.Flag(jobFlagName) == nil {
+		return run(db)
+	}
+	earlier, err := admin.GetJob(command.Context(), db, getJobID(command))
+	if err != nil && !errors.Is(err, ledger.ErrNotFound) {
+		return err
+	}
+	if err = run(db); err == nil && earlier.State == admin.JobCompleted {
+		command.PrintErrf("That is the stored result: job %q had already completed, so this command has changed nothing. The job covers the commits up to timestamp %d (%s). To cover later ones, set a new --job.\n",
+			earlier.ID, earlier.Cutoff, earlier.Cutoff.GetTime().UTC().Format(time.RFC3339))
+	}
+	return err
+}
+
 func newJobsCommand() *cobra.Command {
 	var printsJSON bool
 	var options admin.ListJobsOptions

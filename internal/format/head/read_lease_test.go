@@ -38,7 +38,7 @@ func TestListChangedKeysClassifiesEachField(t *testing.T) {
 		"HistoryFloors":       {func(h *Head) { h.HistoryFloors = make(HistoryFloors, 1) }, all},
 		"RangeDeletions":      {func(h *Head) { h.RangeDeletions = make(RangeDeletions, 1) }, all},
 		"Purges":              {func(h *Head) { h.Purges = make([]Purge, 1) }, all},
-		"PurgeClock":          {func(h *Head) { h.PurgeClocks = PurgeClocks{{Clock: 1}} }, all},
+		"PurgeClocks":         {func(h *Head) { h.PurgeClocks = PurgeClocks{{Clock: 1}} }, all},
 		"MaxPurgedTimestamp":  {func(h *Head) { h.MaxPurgedTimestamp++ }, all},
 		"MaxExpiredTimestamp": {func(h *Head) { h.MaxExpiredTimestamp++ }, all},
 		"Live":                {func(h *Head) { h.Live[0].Timestamp++ }, key},
