@@ -69,7 +69,7 @@ func OpenEngine(ctx context.Context, store objectstore.Store, settings *config.C
 	resolver.Partitions.Maintenance.SweepObjects, resolver.Partitions.Maintenance.SweepListedObjects = sweeper.SweepEpochs, sweeper.SweepListedObjects
 	resolver.Partitions.JoinPeers()
 	runner := txn.NewRunner(resolver)
-	resolver.Telemetry.ReportFailure(ctx, "select clock", runner.PrepareClock(ctx))
+	runner.SelectClock(ctx)
 	return &Engine{
 		resolver: resolver, runner: runner, sweeps: sweep.NewScheduler(sweeper, resolver.RemoveFailedAttempts), activity: activity.NewReporter(resolver.Partitions),
 		newWaits: newWaitSteps(client), wokenWaits: newWaitSteps(client),
@@ -154,10 +154,20 @@ func (e *Engine) runOperation(ctx context.Context, name string, getGroupName fun
 	})
 }
 
+// isRead reports whether the operation name takes a time only after Manager.WaitUntilReached, if at all.
+func isRead(name string) bool {
+	return name == "get" || name == "read_transaction" || name == "list_page" || name == "load_catalog"
+}
+
 func (e *Engine) runAdmitted(ctx context.Context, name string, getGroupName func() string, run func(context.Context) error) error {
 	priority := overload.PriorityRead
 	if name == "transaction" || name == "resolve_token" {
 		priority = overload.PriorityNewCommit
+	}
+	if !isRead(name) {
+		if err := e.resolver.Partitions.WaitForClock(ctx); err != nil {
+			return markRetryable(ctx, err)
+		}
 	}
 	if ctx = overload.WithPriority(ctx, priority); e.resolver.Partitions.ShouldShedRead(ctx) {
 		e.resolver.Telemetry.CountEvent(telemetry.AdmissionRefused)
@@ -198,7 +208,10 @@ func (e *Engine) traceUnboundedOperation(ctx context.Context, name string, run f
 	e.notifyCallObserver()
 	return e.resolver.Telemetry.TraceOperation(ctx, name, func(ctx context.Context) error {
 		startedAt := time.Now()
-		err := e.explainTimeout(run(ctx), startedAt)
+		err := e.resolver.Partitions.WaitForClock(ctx)
+		if err == nil {
+			err = e.explainTimeout(run(ctx), startedAt)
+		}
 		if errors.Is(err, context.Canceled) && tasks.IsDraining() {
 			return failure.ErrClosed
 		}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync/atomic"
 	"time"
 
 	"github.com/nuvola-fleet/ledger/internal/base/atomicmax"
@@ -23,7 +24,33 @@ const MaxClockLead = uint64(clock.MaxLead / time.Microsecond)
 var errTimestampReached = errors.New("a head has reached the timestamp")
 
 // observedClocks has the maximum over all heads that the instance has decoded, and all timestamps that it has selected.
-type observedClocks struct{ clock atomicmax.Uint64 }
+type observedClocks struct {
+	clock atomicmax.Uint64
+	// selected is not nil while a new member selects its clock, and is closed then.
+	selected atomic.Pointer[chan struct{}]
+}
+
+// BeginClockSelection makes WaitForClock wait until endSelection is called.
+func (m *Manager) BeginClockSelection() (endSelection func()) {
+	selected := make(chan struct{})
+	m.observed.selected.Store(&selected)
+	return func() {
+		m.observed.selected.Store(nil)
+		close(selected)
+	}
+}
+
+// WaitForClock returns at once, except in a new member that has not measured the fleet's clocks yet.
+func (m *Manager) WaitForClock(ctx context.Context) error {
+	if selected := m.observed.selected.Load(); selected != nil {
+		select {
+		case <-*selected:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+	return nil
+}
 
 // GetMaxWallMicros returns the highest known reading of any instance's wall clock. It is
 // not extrapolated, so a wrong clock stops affecting it once the real time has passed that reading.
@@ -92,6 +119,9 @@ func (m *Manager) WaitForOracleFloor(ctx context.Context, floor uint64) error {
 
 // WaitUntilReached keeps a read from moving the timestamps of later commits into the future.
 func (m *Manager) WaitUntilReached(ctx context.Context, timestamp uint64) error {
+	if err := m.WaitForClock(ctx); err != nil {
+		return err
+	}
 	wallTime := m.Settings.GetWallMicros()
 	if timestamp <= wallTime || m.isTimestampReached(timestamp) {
 		return nil

@@ -2,6 +2,7 @@ package txn
 
 import (
 	"context"
+	"time"
 
 	"github.com/nuvola-fleet/ledger/internal/base/background"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
@@ -10,15 +11,32 @@ import (
 // maxClockSampleCount bounds the heads in which an instance looks for the readings of other clocks.
 const maxClockSampleCount = 256
 
+// clockSelectionTimeout bounds the store requests of a member's selection. Its wait for the other members is shorter.
+const clockSelectionTimeout = time.Minute
+
 // prepareStore checks the store's clock and configuration before a transaction.
 func (r *Runner) prepareStore(ctx context.Context) error {
 	r.store.LogBucketExpiration()
 	return r.store.PrepareCommitClock(ctx, r.partitions.Directory.Names, r.sampleHeads)
 }
 
-// PrepareClock selects the clock of a new instance, because GetTimestamp cannot send a request.
-func (r *Runner) PrepareClock(ctx context.Context) error {
-	return r.store.PrepareReadClock(ctx, r.partitions.Directory.Names, r.sampleHeads)
+// SelectClock selects the clock of a new instance. A member has to join first, so it
+// does that in the background, and whatever takes a time calls Manager.WaitForClock.
+func (r *Runner) SelectClock(ctx context.Context) {
+	selectClock := func(ctx context.Context) {
+		r.Telemetry.ReportFailure(ctx, "select clock", r.store.PrepareReadClock(ctx, r.partitions.Directory.Names, r.sampleHeads))
+	}
+	if r.Settings.Peers == nil {
+		selectClock(ctx)
+		return
+	}
+	endSelection := r.partitions.BeginClockSelection()
+	r.Tasks.StartGoroutine(func(ctx context.Context) {
+		defer endSelection()
+		ctx, cancel := context.WithTimeout(ctx, clockSelectionTimeout)
+		defer cancel()
+		selectClock(ctx)
+	})
 }
 
 // sampleHeads fetches heads that are spread evenly over the directory.

@@ -65,6 +65,9 @@ var clockMutations = []Mutation{
 	{"member-commits-before-measuring", scenarios, "TestNewMemberUsesFleetTimeForItsFirstCommit", []Edit{
 		{"internal/clock/check.go", `c.fleet.waitForFirstEstimate(ctx)`, ``},
 	}},
+	{"member-takes-time-during-selection", scenarios, "TestNewMemberTakesNoTimeBeforeMeasuring", []Edit{
+		{"internal/partition/clock.go", `m.observed.selected.Store(&selected)`, ``},
+	}},
 	{"member-follows-own-clock-step", scenarios, "TestStepOfOneMemberClockShiftsNoTimestamp", []Edit{
 		{"internal/clock/estimate.go", `if !e.acceptsWallClock(local) {`, `if false {`},
 	}},

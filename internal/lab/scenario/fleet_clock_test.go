@@ -39,8 +39,15 @@ func runWithClockedFleet(t *testing.T, script func(f *clockedFleet, offset time.
 	}
 }
 
-// addMember opens a member on the machine whose wall clock is clockID.
+// addMember is openMember that waits until the member has measured the other clocks.
 func (f *clockedFleet) addMember(clockID uint64, offsets clockOffsets) *clockedInstance {
+	m := f.openMember(clockID, offsets)
+	m.GetTimestamp()
+	return m
+}
+
+// openMember opens a member on the machine whose wall clock is clockID.
+func (f *clockedFleet) openMember(clockID uint64, offsets clockOffsets) *clockedInstance {
 	node := f.network.AddNode()
 	offsets.store, offsets.uncertainty = offsets.store+time.Second, 2*time.Second
 	m := f.openClockedInstance(clockID, offsets, func(settings *config.Config) { settings.Peers = node })
@@ -102,6 +109,43 @@ func TestNewMemberUsesFleetTimeForItsFirstCommit(t *testing.T) {
 		f.requireExactCommit(joiner)
 		f.requireExactCommit(f.members[0])
 	})
+}
+
+func TestNewMemberReadsBeforeItHasJoined(t *testing.T) {
+	runWithClockedFleet(t, func(f *clockedFleet, offset time.Duration) {
+		f.requireExactCommit(f.addMachines(0, 0))
+		startedAt := time.Now()
+		f.openMember(3, clockOffsets{wall: offset}).requireValues("k00=1")
+		// The descriptor, the directory page and the head each take one round trip.
+		if elapsed, limit := time.Since(startedAt), 3*scenario.RoundTrip; elapsed > limit {
+			f.t.Errorf("OpenDatabase and the first read took %v, expected at most %v", elapsed, limit)
+		}
+	})
+}
+
+func TestNewMemberTakesNoTimeBeforeMeasuring(t *testing.T) {
+	for name, getTimestamp := range map[string]func(*clockedFleet, *clockedInstance) ledger.Timestamp{
+		"GetTimestamp": func(_ *clockedFleet, joiner *clockedInstance) ledger.Timestamp { return joiner.GetTimestamp() },
+		"commit": func(_ *clockedFleet, joiner *clockedInstance) ledger.Timestamp {
+			return joiner.commitValues("k50=1").Timestamp
+		},
+		"read that advances a clock": func(f *clockedFleet, joiner *clockedInstance) ledger.Timestamp {
+			_, err := joiner.GetRange(f.t.Context(), ledger.Query{Prefix: "k50"}, ledger.AsOf(f.lastCommit.Timestamp))
+			requireNoError(f.t, err)
+			return ledger.Timestamp(f.loadHead("k50").Clock)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runWithClockedFleet(t, func(f *clockedFleet, offset time.Duration) {
+				f.requireExactCommit(f.addMachines(0, 0))
+				startedAt := time.Now()
+				taken := getTimestamp(f, f.openMember(3, clockOffsets{wall: offset})).GetTime()
+				if taken.Sub(startedAt) < -5*time.Millisecond || time.Until(taken) > 5*time.Millisecond {
+					f.t.Errorf("the timestamp is %v after the start of a call of %v", taken.Sub(startedAt), time.Since(startedAt))
+				}
+			})
+		})
+	}
 }
 
 func TestStepOfOneMemberClockShiftsNoTimestamp(t *testing.T) {
