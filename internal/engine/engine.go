@@ -131,10 +131,13 @@ func (e *Engine) runOperation(ctx context.Context, name string, getGroupName fun
 	if !tasks.BeginTask() || e.isClosing.Load() {
 		return failure.ErrClosed
 	}
-	ctx, cancel := applyDefaultTimeout(ctx, e.resolver.Settings)
-	defer cancel()
-	defer context.AfterFunc(tasks.GetContext(), cancel)() // Close waits for the goroutines that the call has started with ctx.
-	return e.resolver.Telemetry.TraceOperation(ctx, name, func(ctx context.Context) error {
+	// Close waits for the goroutines that the call has started with scope.
+	scope := &background.Scope{Parent: ctx, SecondParent: tasks.GetContext(), IsCall: true}
+	if _, hasDeadline := ctx.Deadline(); !hasDeadline {
+		scope.ExpiresAt = time.Now().Add(e.resolver.Settings.OperationTimeout)
+	}
+	defer scope.Cancel()
+	return e.resolver.Telemetry.TraceOperation(scope, name, func(ctx context.Context) error {
 		if err := ctx.Err(); err != nil {
 			return fmt.Errorf("%w: %w", failure.ErrRetryable, err)
 		}

@@ -11,10 +11,15 @@ type StackFrame interface {
 }
 
 // GrowStack makes room for a Frame in one step, while the goroutine has few frames to copy.
-func GrowStack[Frame StackFrame]() { readFrame[Frame](0) }
+func GrowStack[Frame StackFrame]() { readFrame[Frame](-1) }
 
+// readFrame has the stack frame whatever index is. It does not clear it for a negative one, which would evict the L1 cache.
+//
 //go:noinline
 func readFrame[Frame StackFrame](index int) byte {
+	if index < 0 {
+		return 0
+	}
 	var frame Frame
 	return frame[index]
 }

@@ -138,7 +138,9 @@ func (s *Signal) WaitForSignal(ctx context.Context) {
 		}
 		return
 	}
-	if ctx.Done() != nil {
+	if background.BeginDeferredWait(ctx, &s.interrupt) {
+		defer background.EndDeferredWait(ctx, &s.interrupt)
+	} else if ctx.Done() != nil {
 		defer context.AfterFunc(ctx, s.interrupt)()
 	}
 	for !s.isRaised.Swap(false) {

@@ -8,6 +8,7 @@ import (
 	"os"
 	"sync"
 	"syscall"
+	"time"
 )
 
 // maxTransferSize bounds the time for which one call delays the garbage collector.
@@ -34,6 +35,8 @@ type direction struct {
 	buffer []byte
 	count  int
 	err    error
+	// beforeWait, if set, is called when a system call would block.
+	beforeWait func()
 }
 
 // NewStream returns an equivalent of file's Read and Write. They observe its
@@ -67,8 +70,32 @@ func WrapConnection(socket *net.TCPConn) net.Conn {
 }
 
 // WrapSerializedConnection is WrapConnection for a caller with at most one Read and one Write at a time, such as a tls.Conn.
+// SetWriteDeadline must not overlap a Write. The deadline applies only to a Write that blocks, so the others need no timer.
 func WrapSerializedConnection(socket *net.TCPConn) net.Conn {
-	return connection{socket, newStream(socket, readSocket, writeSocket, true)}
+	s, isWrapped := newStream(socket, readSocket, writeSocket, true).(*stream)
+	if !isWrapped {
+		return socket
+	}
+	c := &serializedConnection{connection: connection{socket, s}}
+	s.writes.beforeWait = func() {
+		c.hasWriteTimer = true
+		_ = socket.SetWriteDeadline(c.writeDeadline) // The write reports a closed socket.
+	}
+	return c
+}
+
+type serializedConnection struct {
+	connection
+	writeDeadline time.Time
+	hasWriteTimer bool
+}
+
+func (c *serializedConnection) SetWriteDeadline(deadline time.Time) error {
+	if c.writeDeadline = deadline; !c.hasWriteTimer {
+		return nil
+	}
+	c.hasWriteTimer = false
+	return c.Conn.SetWriteDeadline(time.Time{})
 }
 
 func (c connection) Read(buffer []byte) (int, error)  { return c.stream.Read(buffer) }
@@ -99,7 +126,11 @@ func (d *direction) bindCall(name string, poll func(func(uintptr) bool) error, c
 		for d.err = syscall.EINTR; d.err == syscall.EINTR; { //nolint:errorlint // call returns a bare Errno.
 			d.count, d.err = call(descriptor, d.buffer)
 		}
-		return d.err != syscall.EAGAIN //nolint:errorlint // As above.
+		wouldBlock := d.err == syscall.EAGAIN //nolint:errorlint // As above.
+		if wouldBlock && d.beforeWait != nil {
+			d.beforeWait()
+		}
+		return !wouldBlock
 	}
 	d.name, d.transfer = name, func() error { return poll(tryCall) }
 }

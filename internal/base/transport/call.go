@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/nuvola-fleet/ledger/internal/base/background"
 	"github.com/nuvola-fleet/ledger/internal/overload"
 )
 
@@ -25,10 +26,11 @@ func NewHeader(ctx context.Context) Header {
 
 // NewContext returns the context of the handler of a request that has arrived at receivedAt.
 func (h Header) NewContext(ctx context.Context, receivedAt time.Time) (context.Context, context.CancelFunc) {
-	if ctx = overload.WithPriority(ctx, h.Priority); h.Timeout == 0 {
-		return context.WithCancel(ctx)
+	scope := &background.Scope{Parent: overload.WithPriority(ctx, h.Priority)}
+	if h.Timeout != 0 {
+		scope.ExpiresAt = receivedAt.Add(h.Timeout)
 	}
-	return context.WithDeadline(ctx, receivedAt.Add(h.Timeout))
+	return scope, scope.Cancel
 }
 
 // Call is a received request, for which Server.ReserveHandler has succeeded.

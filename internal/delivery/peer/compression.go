@@ -24,7 +24,7 @@ func decompressReply(d *codec.Decoder, err error) (*codec.Decoder, error) {
 	if err != nil {
 		return nil, err
 	}
-	if d, err = codec.DecompressMessage(d); err != nil {
+	if err = codec.DecompressMessage(d); err != nil {
 		return nil, errors.Join(ErrNoOwner, err)
 	}
 	return d, nil

@@ -192,7 +192,7 @@ func (s *Subscriber) storeViewLocked(keys keyrange.Range, view *delivery.View) {
 // serveNotification delays its reply. That batches the next notification, and lets the woken callers wait
 // again first: the reply's sequence then follows their calls, so the next view ends those without a read.
 func (s *Subscriber) serveNotification(ctx context.Context, d *codec.Decoder, e *codec.Encoder) (err error) {
-	if d, err = codec.DecompressMessage(d); err != nil {
+	if err = codec.DecompressMessage(d); err != nil {
 		return err
 	}
 	start, laterMap, sequence, changes := d.GetString(), slicing.GetMap(d), d.GetUint(), getNotification(d)

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"slices"
+	"unsafe"
 
 	"github.com/klauspost/compress/s2"
 	"github.com/klauspost/compress/zstd"
@@ -85,21 +86,25 @@ func decompressPayload(stored []byte, maxSize int) ([]byte, error) {
 	return payload, err
 }
 
-// CompressMessage returns payload in the form for DecompressMessage. It has no envelope.
+// CompressMessage returns payload, which it may overwrite, in the form for DecompressMessage. It has no envelope.
 func CompressMessage(payload []byte) []byte {
+	if len(payload) < minCompressedSize {
+		var size [binary.MaxVarintLen16]byte
+		return slices.Insert(payload, 0, binary.AppendUvarint(size[:0], uint64(len(payload)))...)
+	}
 	return UseScratchEncoder(func(e *Encoder) []byte {
 		e.Bytes = appendShorterForm(e.Bytes, payload, appendS2Block)
-		return bytes.Clone(e.Bytes)
+		return append(payload[:0], e.Bytes...)
 	})
 }
 
-// DecompressMessage returns a Decoder for the result of CompressMessage that remains in d.
-func DecompressMessage(d *Decoder) (*Decoder, error) {
-	var err error
-	payload := UseScratchEncoder(func(e *Encoder) (payload []byte) {
-		e.Bytes = append(e.Bytes, d.getBytes(uint64(d.GetRemainingSize()))...)
-		payload, err = decompressPayload(e.Bytes, MaxPayloadSize)
-		return payload
-	})
-	return TakeBytes(payload), err
+// DecompressMessage makes d read the payload of the result of CompressMessage that remains in it.
+func DecompressMessage(d *Decoder) error {
+	stored := d.rest
+	if size := d.GetUint(); d.err == nil && size == uint64(len(d.rest)) {
+		return nil
+	}
+	payload, err := decompressPayload(unsafe.Slice(unsafe.StringData(stored), len(stored)), MaxPayloadSize)
+	*d = *TakeBytes(payload)
+	return err
 }

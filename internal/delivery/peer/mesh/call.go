@@ -6,13 +6,18 @@ import (
 	"context"
 	"errors"
 	"fmt"
+
 	"time"
 
 	"github.com/nuvola-fleet/ledger/internal/base/background"
 	"github.com/nuvola-fleet/ledger/internal/base/failure"
 	"github.com/nuvola-fleet/ledger/internal/base/telemetry"
 	"github.com/nuvola-fleet/ledger/internal/base/transport"
+	"github.com/nuvola-fleet/ledger/internal/policy"
 )
+
+// maxDeferralTime is how late a call that is usually fast may notice the end of the application's context.
+const maxDeferralTime = 2 * policy.MinPingTimeout
 
 // Caller sends the messages of this instance.
 type Caller struct {
@@ -40,9 +45,9 @@ func (c *Caller) CallMember(ctx context.Context, id MemberID, method Method, pay
 	var err error
 	if id == c.self.ID && id != 0 {
 		request.payload = bytes.Clone(payload)
-		callContext, cancel := context.WithTimeout(ctx, c.getCallTimeout())
-		reply = c.server.serveCall(callContext, cancel, request)
-		cancel()
+		scope := &background.Scope{Parent: ctx, ExpiresAt: time.Now().Add(c.getCallTimeout())}
+		reply = c.server.serveCall(scope, scope.Cancel, request)
+		scope.Cancel()
 	} else {
 		reply, err = c.sendCall(ctx, id, request)
 	}
@@ -70,9 +75,12 @@ func (c *Caller) sendCall(ctx context.Context, id MemberID, request message) (me
 		defer span.End()
 		request.span = span.SpanContext()
 	}
-	ctx, cancel := context.WithTimeout(ctx, c.getCallTimeout())
-	defer cancel()
-	call := &pendingCall{startedAt: time.Now(), pingDelay: c.getPingDelay(request), cancel: cancel, isControl: request.kind == kindControl}
+	call := &pendingCall{startedAt: time.Now(), pingDelay: c.getPingDelay(request), isControl: request.kind == kindControl}
+	call.scope.Parent, call.scope.ExpiresAt, ctx = ctx, call.startedAt.Add(c.getCallTimeout()), &call.scope
+	defer call.scope.Cancel()
+	if deadline, _ := ctx.Deadline(); call.pingDelay <= maxDeferralTime && deadline.Sub(call.startedAt) > 2*maxDeferralTime {
+		call.scope.DeferWaits() // checkCalls resumes them within pingDelay.
+	}
 	p := c.table.beginCall(id, call)
 	if p == nil {
 		return message{}, ErrUnavailable

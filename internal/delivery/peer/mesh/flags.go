@@ -32,9 +32,9 @@ func (p *peer) addFlags(flags messageFlags) bool {
 		p.flags, p.flaggedAt = p.flags|added, time.Now()
 	}
 	if added&flagCPULimited != 0 && !p.id.IsClient() {
-		for call := range p.calls {
+		for _, call := range p.calls {
 			if !call.isControl {
-				call.cancel()
+				call.scope.Cancel()
 			}
 		}
 	}

@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/nuvola-fleet/ledger/internal/base/background"
 	"github.com/nuvola-fleet/ledger/internal/base/telemetry"
 	"github.com/nuvola-fleet/ledger/internal/base/transport"
 	"github.com/nuvola-fleet/ledger/internal/placement"
@@ -59,7 +60,7 @@ type peer struct {
 	roundTrip  time.Duration
 	measuredAt time.Time
 
-	calls map[*pendingCall]struct{}
+	calls []*pendingCall
 	// watchdog runs checkCalls at watchdogAt while there are calls.
 	watchdog   *time.Timer
 	watchdogAt time.Time
@@ -75,7 +76,9 @@ type pendingCall struct {
 	startedAt time.Time
 	pingDelay time.Duration
 	peerLag   time.Duration
-	cancel    context.CancelFunc
+	scope     background.Scope
+	// index is in peer.calls.
+	index int
 	// isControl means that a member serves the call even after it has resigned.
 	isControl bool
 }
@@ -124,13 +127,12 @@ func (t *peerTable) beginCall(id MemberID, call *pendingCall) *peer {
 		return nil
 	}
 	if p.watchdog == nil {
-		p.calls = map[*pendingCall]struct{}{}
 		p.watchdog = time.AfterFunc(call.pingDelay, func() { t.checkCalls(p) })
 	}
 	if len(p.calls) == 0 || call.startedAt.Add(call.pingDelay).Before(p.watchdogAt) {
 		p.resetWatchdog(call.startedAt, call.pingDelay)
 	}
-	p.calls[call], call.peerLag = struct{}{}, p.getRecentLag(call.startedAt)
+	p.calls, call.index, call.peerLag = append(p.calls, call), len(p.calls), p.getRecentLag(call.startedAt)
 	t.calledAt = call.startedAt
 	return p
 }
@@ -146,7 +148,10 @@ func (p *peer) getRecentLag(now time.Time) time.Duration {
 func (t *peerTable) endCall(p *peer, call *pendingCall) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if delete(p.calls, call); len(p.calls) == 0 {
+	lastIndex := len(p.calls) - 1
+	last := p.calls[lastIndex]
+	p.calls[call.index], last.index = last, call.index
+	if p.calls = slices.Delete(p.calls, lastIndex, lastIndex+1); lastIndex == 0 {
 		p.watchdog.Stop()
 	}
 }
@@ -159,7 +164,8 @@ func (t *peerTable) checkCalls(p *peer) {
 		return
 	}
 	delay, isLate := time.Duration(math.MaxInt64), false
-	for call := range p.calls {
+	for _, call := range p.calls {
+		call.scope.ResumeWaits()
 		remaining := call.pingDelay - min(time.Since(call.startedAt), time.Since(p.repliedAt))
 		if remaining <= 0 {
 			remaining, isLate = call.pingDelay, true
@@ -213,8 +219,8 @@ func (t *peerTable) markUnreachable(p *peer, cause error) {
 		if t.publishHealthLocked(p); isReset {
 			t.pings.requestCheckLocked(p)
 		}
-		for call := range p.calls {
-			call.cancel()
+		for _, call := range p.calls {
+			call.scope.Cancel()
 		}
 	}
 	isFirstTimeout := wasReachable && p.hasTimedOut && t.recordTimeoutLocked() // Any other failure costs a caller no time.
