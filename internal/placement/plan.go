@@ -37,6 +37,8 @@ type planner struct {
 	workersByID map[MemberID]*worker
 	units       []*plannedUnit
 	staying     map[uint64]bool
+	// minLoad is, in balanceLoad, at or below the load of every worker that may gain a unit.
+	minLoad float64
 }
 
 type worker struct {
@@ -197,15 +199,17 @@ func isGain(sourceLoad, destinationLoad float64) bool {
 // findDestination returns the ready and eligible worker with the most spare capacity for unit, or nil.
 func (p *planner) findDestination(unit *plannedUnit, isEligible func(*worker) bool) (best *worker) {
 	var bestCost float64
-	var bestConflictCount int
+	var bestHasConflict bool
+	isBusyHead := unit.isBusyHead()
 	for _, w := range p.workers {
-		cost, conflictCount := (w.load+unit.load+hostLoadShare**w.hostLoad)*math.Sqrt(w.Slowdown), 0
-		if unit.isBusyHead() {
-			conflictCount = min(w.busyHeadCount, 1)
+		hasConflict := isBusyHead && w.busyHeadCount > 0
+		if !w.IsReady || best != nil && hasConflict && !bestHasConflict {
+			continue
 		}
-		if w.IsReady && w.ID != unit.Member && isEligible(w) &&
-			(best == nil || cmp.Or(cmp.Compare(conflictCount, bestConflictCount), cmp.Compare(cost, bestCost), best.StartedAt.Compare(w.StartedAt)) < 0) {
-			best, bestCost, bestConflictCount = w, cost, conflictCount
+		cost := (w.load + unit.load + hostLoadShare**w.hostLoad) * math.Sqrt(w.Slowdown)
+		isBetter := best == nil || hasConflict != bestHasConflict || cost < bestCost || cost == bestCost && best.StartedAt.Before(w.StartedAt)
+		if isBetter && w.ID != unit.Member && isEligible(w) {
+			best, bestCost, bestHasConflict = w, cost, hasConflict
 		}
 	}
 	return best
@@ -214,6 +218,7 @@ func (p *planner) findDestination(unit *plannedUnit, isEligible func(*worker) bo
 // balanceLoad moves units from the most loaded workers for which that is a gain.
 func (p *planner) balanceLoad() {
 	remainingCount := 1 + len(p.workers)/membersPerMove
+	p.updateMinLoad()
 	for _, source := range slices.SortedStableFunc(slices.Values(p.workers), func(first, second *worker) int { return cmp.Compare(second.load, first.load) }) {
 		for !source.hasMoved && (source.isDrained || (len(source.units) > 1 || source.IsSlowOwner) && remainingCount > 0) {
 			unit, destination := p.selectMove(source)
@@ -226,6 +231,16 @@ func (p *planner) balanceLoad() {
 				source.hasMoved, destination.hasMoved = source.isDrained || !source.isCrowded(), true
 				remainingCount--
 			}
+			p.updateMinLoad()
+		}
+	}
+}
+
+func (p *planner) updateMinLoad() {
+	p.minLoad = math.Inf(1)
+	for _, w := range p.workers {
+		if w.IsReady && !w.hasMoved {
+			p.minLoad = min(p.minLoad, w.load)
 		}
 	}
 }
@@ -246,14 +261,16 @@ func (p *planner) selectMove(source *worker) (best *plannedUnit, bestDestination
 				return unit, faster
 			}
 		}
-		if !source.isDrained && (unit.load < busyLoad || isAlone) {
+		// In a balanced fleet the last test excludes nearly all units, each of which would take a search of all workers.
+		sharesOwner := unit.isBusyHead() && source.busyHeadCount > 1
+		if !source.isDrained && (unit.load < busyLoad || isAlone || !sharesOwner && !isGain(sourceLoad, p.minLoad+unit.load)) {
 			continue
 		}
 		destination := p.findDestination(unit, func(w *worker) bool { return !w.hasMoved })
 		if destination == nil {
 			continue
 		}
-		separatesHeads := unit.isBusyHead() && source.busyHeadCount > 1 && destination.busyHeadCount == 0
+		separatesHeads := sharesOwner && destination.busyHeadCount == 0
 		joinsHeads := unit.isBusyHead() && source.busyHeadCount == 1 && destination.busyHeadCount > 0
 		if !source.isDrained && !separatesHeads && (joinsHeads || !isGain(sourceLoad, destination.load+unit.load)) {
 			continue

@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"reflect"
 	"slices"
@@ -91,8 +92,13 @@ func BenchmarkFindOwner(b *testing.B) {
 }
 
 func BenchmarkPlanningRound(b *testing.B) {
-	f := newFleetModel(1, 600, 140, 700)
-	for b.Loop() {
-		f.runRounds(1)
+	for _, size := range []struct{ memberCount, headCount, replicaCount int }{{600, 140, 700}, {1200, 700, 840}, {3000, 1500, 3500}} {
+		b.Run(fmt.Sprint(size.memberCount), func(b *testing.B) {
+			f := newFleetModel(1, size.memberCount, size.headCount, size.replicaCount)
+			for b.Loop() {
+				f.runRounds(1)
+			}
+			b.ReportMetric(float64(len(f.table.GetEncoding())), "B/assignment")
+		})
 	}
 }

@@ -9,7 +9,7 @@ const (
 // meshMutations break the authentication of peers, the bounds on what a caller can consume, and the rules of moves.
 var meshMutations = []Mutation{
 	{"mesh-authorizes-any-key", meshPackage, "TestOnlyWritersOfTheDatabaseAreAuthorized", []Edit{
-		{meshPackage + "/view.go", `if v.members[index].Key == key {`, `if index >= 0 {`},
+		{meshPackage + "/view.go", `index, isFound = v.indexByKey[key]`, `index, isFound = v.indexByKey[key], len(v.members) > 0`},
 	}},
 	{"mesh-refreshes-without-limit", meshPackage, "TestUnknownKeysAndFalseVersionsCauseBoundedRequests", []Edit{
 		{meshPackage + "/view.go", `policy.MinRosterRefreshInterval-time.Since(startedAt)`, `0`},

@@ -29,8 +29,8 @@ type view struct {
 	ids    []MemberID
 	health []atomic.Uint32
 	table  atomic.Pointer[placement.Table]
-	// knownKeys caches the successes of findKey.
-	knownKeys sync.Map
+	// indexByKey is the inverse of the keys of members.
+	indexByKey map[transport.Key]int
 	// replaced is closed when there is a later view.
 	replaced chan struct{}
 }
@@ -53,16 +53,8 @@ func (v *view) hasKey(key transport.Key) bool {
 }
 
 func (v *view) findKey(key transport.Key) (index int, isFound bool) {
-	if index, isKnown := v.knownKeys.Load(key); isKnown {
-		return index.(int), true
-	}
-	for index := range v.members {
-		if v.members[index].Key == key {
-			v.knownKeys.Store(key, index)
-			return index, true
-		}
-	}
-	return 0, false
+	index, isFound = v.indexByKey[key]
+	return index, isFound
 }
 
 // installRoster makes object, the result of a request that was sent after base was installed, the
@@ -80,8 +72,10 @@ func (t *peerTable) installRoster(base *view, object objectstore.Object) (err er
 	next := &view{
 		roster: *decoded, etag: object.ETag, replaced: make(chan struct{}),
 		ids: make([]MemberID, len(decoded.members)), health: make([]atomic.Uint32, len(decoded.members)),
+		indexByKey: make(map[transport.Key]int, len(decoded.members)),
 	}
 	for index := range next.members {
+		next.indexByKey[next.members[index].Key] = index
 		if next.ids[index] = next.members[index].ID; next.members[index].SuspectedVersion != 0 {
 			next.setHealth(index, placement.Down) // Until this instance has an opinion of its own.
 		}
