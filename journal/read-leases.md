@@ -32,7 +32,7 @@ The figures in this table are from a prototype on version 0.4, in single runs.
 
 An age is the larger of the monotonic and the wall clock's difference. That counts a suspension without `CLOCK_BOOTTIME`, works on every system and in virtual time, and a step only shortens a lease.
 
-A paused virtual machine can hide the pause from both. So each caller reads the callee's clock every 5 s, and sends the earlier of its last two readings with the time that has passed on its own clock.
+A paused virtual machine can hide the pause from both. So each caller takes a reading of the callee's clock every 5 s, from a reply under the lease if it can, and sends the earlier of its last two readings with the time that has passed on its own clock.
 The callee adds what its clock has missed to the lease's age. The reading must precede the lease's last renewal: a first one that is taken after the pause shows nothing.
 A member that calls itself has no second clock. It measures the interval on another member's, which costs the one call that any other read has.
 

@@ -106,7 +106,8 @@ func parsePosition(l catalog.Layout, position Position) (key string, isValid boo
 }
 
 func getPosition(l catalog.Layout, key string) Position {
-	return Position(positionMarker + base64.RawURLEncoding.EncodeToString([]byte(key[len(l.Prefix):])))
+	var keyBuffer, positionBuffer [192]byte // They stay on the stack.
+	return Position(base64.RawURLEncoding.AppendEncode(append(positionBuffer[:0], positionMarker...), append(keyBuffer[:0], key[len(l.Prefix):]...)))
 }
 
 // gapSeparator precedes the read.Scan.AcknowledgedGapTimestamp in the Position of an event that an import

@@ -139,6 +139,9 @@ func (l Layout) MakeKey(encoded string) string {
 
 // GetTupleKey reverses MakeKey.
 func (l Layout) GetTupleKey(key string) string {
+	if l.Infix == "" {
+		return key[len(l.Prefix):]
+	}
 	parent, rest, _ := tuple.CutElements(key[len(l.Prefix):], l.ParentLength)
 	return parent + strings.TrimPrefix(rest, l.Infix)
 }

@@ -126,14 +126,15 @@ func (s *Scope) Cancel() {
 }
 
 // DeferWaits lets one goroutine wait without arming s, until Cancel or ResumeWaits. That delays only a
-// cancellation by the application or by Close: it has no effect if another goroutine may cancel a parent of s.
-func (s *Scope) DeferWaits() {
+// cancellation by the application or by Close: it returns false if another goroutine may cancel a parent of s.
+func (s *Scope) DeferWaits() bool {
 	for outer := s; outer != nil && outer.armed.Load() == nil; outer, _ = outer.Parent.Value(scopeKey{}).(*Scope) {
 		if outer.IsCall {
 			s.deferredWaiter.Store(&noWaiter)
-			return
+			return true
 		}
 	}
+	return false
 }
 
 // ResumeWaits wakes the goroutine of DeferWaits, whose next wait arms s.

@@ -64,7 +64,7 @@ func (c *Client) encodeSlicedQuery(ctx context.Context, query *headQuery, knownV
 	e := codec.Encoder{Bytes: make([]byte, 0, 256)}
 	putHeadQuery(&e, query)
 	if e.PutUint(knownVersion); query.acceptsLease && query.suitsReplica() {
-		query.clockCheck = c.Leases.MakeClockCheck(ctx, unit)
+		query.clockCheck = c.Leases.MakeReadCheck(ctx, unit)
 	}
 	switch {
 	case query.isForWait:
@@ -138,6 +138,9 @@ func (c *Client) loadPartialView(ctx context.Context, query *headQuery) (*delive
 		c.sliceMaps.startedCount.Add(1)
 	}
 	isLeased := query.hasClockCheck() && d.GetBool()
+	if query.hasClockCheck() && d.GetRemainingSize() > 0 {
+		c.Leases.FinishRead(query.clockCheck, d, isLeased)
+	}
 	view, err := c.decodeSourcedView(d, query.start, sentAt, source)
 	if err == nil && isLeased {
 		view.LeasedSequence = sent.Sequence

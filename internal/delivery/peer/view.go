@@ -91,6 +91,9 @@ func (v *viewEncoder) encodePartialView(ctx context.Context, e *codec.Encoder, v
 
 // encodeViewHeader appends the part of a partial view that precedes its fragments.
 func (v *viewEncoder) encodeViewHeader(e *codec.Encoder, view *servedView, extent *head.Extent) {
+	if view.leasedKeys != nil {
+		v.Leases.PutReading(e)
+	}
 	e.PutInt(int64(time.Since(view.requestedAt)))
 	e.PutBool(true)
 	part := view.MakePartialView(extent)

@@ -77,9 +77,12 @@ func (f *Fragment) readNewestEntry(ctx context.Context, source Source, found []E
 			f.Pointers = removeFilters(Root{*pointer})
 			break
 		}
-		node, err := loadNode(ctx, source, pointer)
-		if err != nil {
-			return err
+		node := source.GetCachedNode(pointer.ID)
+		if node == nil || node.Height != pointer.Height {
+			var err error
+			if node, err = loadNode(ctx, source, pointer); err != nil {
+				return err
+			}
 		}
 		found, pointer = SelectEntries(node.Entries, f.Keys), findPointer(node.Children, key)
 	}

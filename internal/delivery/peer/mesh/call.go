@@ -78,8 +78,9 @@ func (c *Caller) sendCall(ctx context.Context, id MemberID, request message) (me
 	call := &pendingCall{startedAt: time.Now(), pingDelay: c.getPingDelay(request), isControl: request.kind == kindControl}
 	call.scope.Parent, call.scope.ExpiresAt, ctx = ctx, call.startedAt.Add(c.getCallTimeout()), &call.scope
 	defer call.scope.Cancel()
-	if deadline, _ := ctx.Deadline(); call.pingDelay <= maxDeferralTime && deadline.Sub(call.startedAt) > 2*maxDeferralTime {
-		call.scope.DeferWaits() // checkCalls resumes them within pingDelay.
+	call.checkDelay = call.pingDelay
+	if deadline, _ := ctx.Deadline(); c.callTimes[request.method].getBound(0) < maxDeferralTime/4 && deadline.Sub(call.startedAt) > 2*maxDeferralTime && call.scope.DeferWaits() {
+		call.checkDelay = min(call.pingDelay, maxDeferralTime)
 	}
 	p := c.table.beginCall(id, call)
 	if p == nil {

@@ -74,9 +74,10 @@ type peer struct {
 
 type pendingCall struct {
 	startedAt time.Time
-	pingDelay time.Duration
-	peerLag   time.Duration
-	scope     background.Scope
+	// checkDelay is the time until checkCalls is due. That resumes the waits of scope.
+	pingDelay, checkDelay time.Duration
+	peerLag               time.Duration
+	scope                 background.Scope
 	// index is in peer.calls.
 	index int
 	// isControl means that a member serves the call even after it has resigned.
@@ -127,10 +128,10 @@ func (t *peerTable) beginCall(id MemberID, call *pendingCall) *peer {
 		return nil
 	}
 	if p.watchdog == nil {
-		p.watchdog = time.AfterFunc(call.pingDelay, func() { t.checkCalls(p) })
+		p.watchdog = time.AfterFunc(call.checkDelay, func() { t.checkCalls(p) })
 	}
-	if len(p.calls) == 0 || call.startedAt.Add(call.pingDelay).Before(p.watchdogAt) {
-		p.resetWatchdog(call.startedAt, call.pingDelay)
+	if len(p.calls) == 0 || call.startedAt.Add(call.checkDelay).Before(p.watchdogAt) {
+		p.resetWatchdog(call.startedAt, call.checkDelay)
 	}
 	p.calls, call.index, call.peerLag = append(p.calls, call), len(p.calls), p.getRecentLag(call.startedAt)
 	t.calledAt = call.startedAt

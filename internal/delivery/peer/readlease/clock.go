@@ -1,6 +1,7 @@
 package readlease
 
 import (
+	"cmp"
 	"context"
 	"sync"
 	"time"
@@ -21,6 +22,10 @@ const readingInterval = 5 * time.Second
 type ClockCheck struct {
 	Member           mesh.MemberID
 	Reading, Elapsed time.Duration
+
+	// Only MakeReadCheck sets clock and madeAt. They are not sent.
+	clock  *memberClock
+	madeAt time.Duration
 }
 
 // PutClockCheck appends check.
@@ -32,7 +37,7 @@ func PutClockCheck(e *codec.Encoder, check ClockCheck) {
 
 // GetClockCheck reads what PutClockCheck wrote.
 func GetClockCheck(d *codec.Decoder) ClockCheck {
-	return ClockCheck{mesh.MemberID(d.GetUint()), time.Duration(d.GetInt()), time.Duration(d.GetInt())}
+	return ClockCheck{Member: mesh.MemberID(d.GetUint()), Reading: time.Duration(d.GetInt()), Elapsed: time.Duration(d.GetInt())}
 }
 
 // reading is the result of a call that lasted from sentAt to receivedAt on the caller's clock.
@@ -53,8 +58,31 @@ func (s *Service) getOwnTime() time.Duration { return s.Settings.GetElapsedTime(
 // ServeClock serves MethodReadClock.
 func (s *Service) ServeClock(_ context.Context, d *codec.Decoder, e *codec.Encoder) error {
 	e.PutUint(s.machineID)
-	e.PutInt(int64(s.getOwnTime()))
+	s.PutReading(e)
 	return d.FinishDecoding()
+}
+
+// PutReading appends the time of this instance. Each reply under a lease has it: separate calls would grow with the square of the fleet.
+func (s *Service) PutReading(e *codec.Encoder) { e.PutInt(int64(s.getOwnTime())) }
+
+// FinishRead follows the reply to a read with check, which is from MakeReadCheck. With isLeased, it reads what PutReading wrote.
+func (s *Service) FinishRead(check ClockCheck, d *codec.Decoder, isLeased bool) {
+	const maxLatencyDivisor = 16 // The latency shortens each lease, and that of a separate call is lower.
+	var memberTime time.Duration
+	if isLeased {
+		memberTime = time.Duration(d.GetInt())
+	}
+	c := check.clock
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if time.Now().Before(c.nextReadingAt) {
+		return
+	}
+	if now := s.getOwnTime(); isLeased && now-check.madeAt <= s.Settings.ReadLeaseDuration/maxLatencyDivisor {
+		c.addReadingLocked(&reading{c.latest.machineID, memberTime, check.madeAt, now})
+	} else {
+		s.startReadingLocked(c, check.Member)
+	}
 }
 
 // readClock returns nil unless member replies within a quarter of a lease. The latency would shorten each lease.
@@ -72,43 +100,60 @@ func (s *Service) readClock(ctx context.Context, member mesh.MemberID) *reading 
 	return nil
 }
 
-// findReading returns the earlier reading of member's clock, or nil. It starts the next one when that is due.
-func (s *Service) findReading(member mesh.MemberID) *reading {
+// findReading returns the earlier reading of member's clock, or nil. It starts the next one when that is due, unless FinishRead will.
+func (s *Service) findReading(member mesh.MemberID, isForRead bool) (*reading, *memberClock) {
 	c := getOrAdd(s.clocks, member)
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if now := time.Now(); !now.Before(c.nextReadingAt) {
-		c.nextReadingAt = now.Add(s.Settings.ReadLeaseDuration)
-		s.Tasks.StartGoroutine(func(ctx context.Context) {
-			if added := s.readClock(ctx, member); added != nil {
-				c.mutex.Lock()
-				defer c.mutex.Unlock()
-				if c.earlier = c.latest; c.earlier == nil {
-					c.earlier = added
-				}
-				c.latest, c.nextReadingAt = added, time.Now().Add(readingInterval)
-			}
-		})
+	if (!isForRead || c.earlier == nil) && !time.Now().Before(c.nextReadingAt) {
+		s.startReadingLocked(c, member)
 	}
-	return c.earlier
+	return c.earlier, c
+}
+
+func (s *Service) startReadingLocked(c *memberClock, member mesh.MemberID) {
+	c.nextReadingAt = time.Now().Add(s.Settings.ReadLeaseDuration)
+	s.Tasks.StartGoroutine(func(ctx context.Context) {
+		if added := s.readClock(ctx, member); added != nil {
+			c.mutex.Lock()
+			defer c.mutex.Unlock()
+			c.addReadingLocked(added)
+		}
+	})
+}
+
+func (c *memberClock) addReadingLocked(added *reading) {
+	c.earlier, c.latest, c.nextReadingAt = cmp.Or(c.latest, added), added, time.Now().Add(readingInterval)
 }
 
 // MakeClockCheck returns the check for a call to the owner of unit. If that shares the machine of this instance, it calls a witness.
 func (s *Service) MakeClockCheck(ctx context.Context, unit uint64) ClockCheck {
+	check, _ := s.makeCheck(ctx, unit, false)
+	return check
+}
+
+// MakeReadCheck is MakeClockCheck for a call whose reply is passed to FinishRead.
+func (s *Service) MakeReadCheck(ctx context.Context, unit uint64) ClockCheck {
+	check, c := s.makeCheck(ctx, unit, true)
+	check.clock, check.madeAt = c, s.getOwnTime()
+	return check
+}
+
+func (s *Service) makeCheck(ctx context.Context, unit uint64, isForRead bool) (ClockCheck, *memberClock) {
 	member, found := s.mesh.FindOwner(unit)
 	if !found {
-		return ClockCheck{}
+		return ClockCheck{}, nil
 	}
-	first := s.findReading(member)
+	first, c := s.findReading(member, isForRead)
 	if first == nil {
-		return ClockCheck{}
+		return ClockCheck{}, nil
 	}
 	if first.machineID == s.machineID {
 		if witness := s.findWitness(); witness != s.mesh.GetSelf() {
-			return s.checkWithWitness(ctx, member, first, witness)
+			return s.checkWithWitness(ctx, member, first, witness), c
 		}
 	}
-	return ClockCheck{member, first.memberTime, s.getOwnTime() - first.sentAt}
+	return ClockCheck{Member: member, Reading: first.memberTime, Elapsed: s.getOwnTime() - first.sentAt}, c
 }
 
 // checkWithWitness measures the interval on the clock of witness. That starts at its earlier reading, which local converts to the clock of member.
@@ -116,9 +161,9 @@ func (s *Service) checkWithWitness(ctx context.Context, member mesh.MemberID, lo
 	if witness == 0 {
 		return ClockCheck{}
 	}
-	if first := s.findReading(witness); first != nil {
+	if first, _ := s.findReading(witness, false); first != nil {
 		if last := s.readClock(ctx, witness); last != nil {
-			return ClockCheck{member, local.memberTime + first.receivedAt - local.sentAt, last.memberTime - first.memberTime}
+			return ClockCheck{Member: member, Reading: local.memberTime + first.receivedAt - local.sentAt, Elapsed: last.memberTime - first.memberTime}
 		}
 	}
 	return ClockCheck{}

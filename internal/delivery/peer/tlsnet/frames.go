@@ -162,6 +162,8 @@ type frameWriter struct {
 	mutex     sync.Mutex
 	queue     []partialMessage
 	isWriting bool
+	// firstActive belongs to the goroutine that has set isWriting.
+	firstActive [1]partialMessage
 	// unsentCount includes the messages that writeMessages has taken from queue.
 	unsentCount atomic.Int64
 }
@@ -179,15 +181,16 @@ func (w *frameWriter) sendMessage(messageTag tag, body []byte, mayBlock bool) er
 		return transport.ErrOverloaded
 	}
 	w.unsentCount.Add(1)
-	active := []partialMessage{{tag: messageTag, body: body}}
+	message := partialMessage{tag: messageTag, body: body}
 	w.mutex.Lock()
 	if w.isWriting {
-		w.queue = append(w.queue, active...)
+		w.queue = append(w.queue, message)
 		w.mutex.Unlock()
 		return nil
 	}
 	w.isWriting = true
 	w.mutex.Unlock()
+	active := append(w.firstActive[:0], message)
 	if mayBlock && len(body) <= maxFragmentSize {
 		active = w.writeFrames(active)
 	}
@@ -233,7 +236,9 @@ func (w *frameWriter) takeQueue(active []partialMessage) []partialMessage {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	active = append(active, w.queue...)
-	w.queue, w.isWriting = nil, len(active) > 0
+	if w.queue, w.isWriting = nil, len(active) > 0; !w.isWriting {
+		w.firstActive[0] = partialMessage{} // It may have the first of several messages.
+	}
 	return active
 }
 
