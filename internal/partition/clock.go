@@ -30,14 +30,24 @@ type observedClocks struct {
 	selected atomic.Pointer[chan struct{}]
 }
 
-// BeginClockSelection makes WaitForClock wait until endSelection is called.
-func (m *Manager) BeginClockSelection() (endSelection func()) {
+// clockSelectionTimeout bounds the store requests of a member's selection. Its wait for the other members is shorter.
+const clockSelectionTimeout = time.Minute
+
+// RunClockSelection calls selectClock. A member has to join first, so it does that in the background, and whatever takes a time calls WaitForClock.
+func (m *Manager) RunClockSelection(ctx context.Context, selectClock func(context.Context)) {
+	if m.Peers == nil {
+		selectClock(ctx)
+		return
+	}
 	selected := make(chan struct{})
 	m.observed.selected.Store(&selected)
-	return func() {
-		m.observed.selected.Store(nil)
-		close(selected)
-	}
+	m.Tasks.StartGoroutine(func(ctx context.Context) {
+		defer close(selected)
+		defer m.observed.selected.Store(nil)
+		ctx, cancel := context.WithTimeout(ctx, clockSelectionTimeout)
+		defer cancel()
+		selectClock(ctx)
+	})
 }
 
 // WaitForClock returns at once, except in a new member that has not measured the fleet's clocks yet.

@@ -9,6 +9,8 @@ import (
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
+
+	"github.com/nuvola-fleet/ledger/internal/base/background"
 )
 
 // A lost wake-up blocks this test. It has more signals than descriptors.
@@ -51,6 +53,25 @@ func TestWaitForSignalEndsWithItsContext(t *testing.T) {
 			signal.ReleaseSignal()
 		}
 		pool.Close()
+	}
+}
+
+func TestDeferredWaitEndsWithItsScope(t *testing.T) {
+	pool := NewPool()
+	defer pool.Close()
+	for index := range 200 {
+		application, cancel := context.WithCancel(t.Context())
+		scope, signal := &background.Scope{Parent: application, IsCall: true}, pool.TakeSignal()
+		if scope.DeferWaits(); index%2 == 0 {
+			go scope.Cancel()
+		} else {
+			go func() { scope.ResumeWaits(); cancel() }()
+		}
+		for scope.Err() == nil {
+			signal.WaitForSignal(scope)
+		}
+		signal.ReleaseSignal()
+		cancel()
 	}
 }
 

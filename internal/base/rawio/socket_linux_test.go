@@ -11,17 +11,37 @@ import (
 	"time"
 )
 
-func TestSocketInBlockingModeDoesNotBlockCall(t *testing.T) {
+// dialIdleListener returns a socket whose other end neither reads nor writes.
+func dialIdleListener(t *testing.T) *net.TCPConn {
+	t.Helper()
 	listener, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
 	if err != nil {
 		t.Fatal(err)
 	}
-	defer listener.Close()
+	t.Cleanup(func() { listener.Close() })
 	socket, err := net.DialTCP("tcp", nil, listener.Addr().(*net.TCPAddr))
 	if err != nil {
 		t.Fatal(err)
 	}
-	defer socket.Close()
+	t.Cleanup(func() { socket.Close() })
+	return socket
+}
+
+func TestWriteDeadlineOfSerializedConnectionEndsOnlyBlockedWrite(t *testing.T) {
+	wrapped := WrapSerializedConnection(dialIdleListener(t))
+	if err := wrapped.SetWriteDeadline(time.Now()); err != nil {
+		t.Fatal(err)
+	}
+	if _, err := wrapped.Write([]byte("small")); err != nil {
+		t.Errorf("small write: err=%v, expected nil", err)
+	}
+	if _, err := wrapped.Write(make([]byte, 32<<20)); !errors.Is(err, os.ErrDeadlineExceeded) {
+		t.Errorf("large write: err=%v, expected ErrDeadlineExceeded", err)
+	}
+}
+
+func TestSocketInBlockingModeDoesNotBlockCall(t *testing.T) {
+	socket := dialIdleListener(t)
 	raw, err := socket.SyscallConn()
 	if err != nil {
 		t.Fatal(err)

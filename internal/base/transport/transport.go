@@ -52,6 +52,6 @@ type Transport interface {
 	// ServeRequests passes requests to server until ctx ends, and then releases every resource.
 	ServeRequests(ctx context.Context, server Server)
 	// SendRequest returns the reply of target, which the caller owns. It returns promptly when ctx
-	// ends. After an error other than ErrRefused, the request may still be handled. The caller never modifies request.
+	// ends, or as background.BeginDeferredWait permits. After an error other than ErrRefused, the request may still be handled. The caller never modifies request.
 	SendRequest(ctx context.Context, target Endpoint, request []byte) ([]byte, error)
 }
