@@ -8,7 +8,7 @@ import (
 
 // ComputeETag returns the ETag that S3 assigns to an unencrypted single-part
 // object: the quoted hexadecimal MD5 of body. It is for implementations of
-// Store. Callers of a Store must treat ETags as opaque.
+// Store. A caller of a Store must also work with any other ETags.
 func ComputeETag(body []byte) ETag {
 	var digest [md5.Size]byte
 	fips140.WithoutEnforcement(func() { digest = md5.Sum(body) }) // An ETag is not a security function.

@@ -1,10 +1,15 @@
 package storeio
 
 import (
+	"context"
+	"errors"
 	"sync"
+	"sync/atomic"
 
+	"github.com/nuvola-fleet/ledger/internal/base/telemetry"
 	"github.com/nuvola-fleet/ledger/internal/overload"
 	"github.com/nuvola-fleet/ledger/internal/policy"
+	"github.com/nuvola-fleet/ledger/objectstore"
 )
 
 // A swap ends when one copy of its PUT has taken effect, and a reply shows that. More copies advance the effect. GETs
@@ -19,6 +24,8 @@ type pollStatistics struct {
 	// lossShare is the share of recent swaps with polls that the PUT's reply has ended.
 	lossShare    float64
 	skippedCount int
+	// hasOpaqueETags is set once the store has given a body another ETag than objectstore.ComputeETag.
+	hasOpaqueETags atomic.Bool
 }
 
 func (s *pollStatistics) shouldPoll() bool {
@@ -59,4 +66,31 @@ func (c *Client) planSwap(swap *Swap) (plan policy.Speculation, pollsOwnPut bool
 		plan.PollCount, plan.PollInterval = policy.MaxSwapPollCount, c.GetDelay(policy.Interval(c.Settings.SwapPollInterval))
 	}
 	return plan, false
+}
+
+// predictObject returns the result of swap if its polls are for its own PUT, and the store's ETags follow from the body. Otherwise it returns the zero value.
+func (c *Client) predictObject(swap *Swap, pollsOwnPut bool) objectstore.Object {
+	if !pollsOwnPut || c.polls.hasOpaqueETags.Load() {
+		return objectstore.Object{}
+	}
+	return objectstore.Object{Body: swap.Body, ETag: objectstore.ComputeETag(swap.Body)}
+}
+
+// checkPrediction takes the ETag that the store has given to the body of predicted.
+func (s *pollStatistics) checkPrediction(predicted objectstore.Object, actual objectstore.ETag) {
+	if predicted.ETag != objectstore.NoETag && predicted.ETag != actual {
+		s.hasOpaqueETags.Store(true)
+	}
+}
+
+// sendPredictedPoll asks whether the object is predicted. Most polls arrive after the PUT, and so download nothing.
+func (x *exchange) sendPredictedPoll(predicted objectstore.Object) {
+	x.client.Overload.Objects.RecordGet(x.name)
+	x.sendRequest(telemetry.StoreGet, &x.client.getLatency, func(ctx context.Context) reply {
+		object, err := x.client.store.GetObject(ctx, x.name, predicted.ETag)
+		if x.client.Overload.RecordDownload(ctx, len(object.Body)); errors.Is(err, objectstore.ErrNotModified) {
+			return reply{object: predicted}
+		}
+		return reply{object: object, err: err}
+	})
 }

@@ -23,6 +23,9 @@ type timedStore struct {
 	conflictsAtOnce    bool
 	throttlesNextGet   atomic.Bool
 	putCount, getCount atomic.Int64
+	// eTagPrefix makes the ETags differ from objectstore.ComputeETag.
+	eTagPrefix    objectstore.ETag
+	downloadCount atomic.Int64
 }
 
 func (s *timedStore) GetObject(ctx context.Context, name string, cachedETag objectstore.ETag) (objectstore.Object, error) {
@@ -31,14 +34,19 @@ func (s *timedStore) GetObject(ctx context.Context, name string, cachedETag obje
 	}
 	time.Sleep(10 * time.Millisecond)
 	defer time.Sleep(10 * time.Millisecond)
-	return s.Store.GetObject(ctx, name, cachedETag)
+	object, err := s.Store.GetObject(ctx, name, objectstore.NoETag)
+	if object.ETag = s.eTagPrefix + object.ETag; err == nil && object.ETag == cachedETag {
+		return objectstore.Object{}, objectstore.ErrNotModified
+	}
+	s.downloadCount.Add(1)
+	return object, err
 }
 
 func (s *timedStore) PutObject(ctx context.Context, name string, body []byte, expectedETag objectstore.ETag) (objectstore.ETag, error) {
 	s.putCount.Add(1)
 	time.Sleep(s.putEffectDelay)
-	eTag, err := s.Store.PutObject(ctx, name, body, expectedETag)
-	if err != nil && s.conflictsAtOnce {
+	eTag, err := s.Store.PutObject(ctx, name, body, expectedETag[min(len(s.eTagPrefix), len(expectedETag)):])
+	if eTag = s.eTagPrefix + eTag; err != nil && s.conflictsAtOnce {
 		return eTag, objectstore.ErrConcurrentWrite
 	}
 	time.Sleep(60*time.Millisecond - s.putEffectDelay)
@@ -93,6 +101,33 @@ func TestPollConfirmsPutBeforeItsReply(t *testing.T) {
 				s.t.Fatalf("putCount=%d duration=%v, expected 2 and at most 30 ms", putCount, duration)
 			}
 		}
+	})
+}
+
+func TestPollsDownloadNothingOnTheUsualSideOfThePut(t *testing.T) {
+	for name, store := range map[string]*timedStore{
+		"after the effect, with computed ETags": {putEffectDelay: 5 * time.Millisecond},
+		"before the effect, with other ETags":   {putEffectDelay: 60 * time.Millisecond, eTagPrefix: "opaque"},
+	} {
+		runSwapper(t, store, func(s *swapper) {
+			s.measureSwap(Swap{Budget: 2.5})
+			store.downloadCount.Store(0)
+			if _, getCount, _ := s.measureSwap(Swap{Budget: 2.5}); getCount == 0 || store.downloadCount.Load() != 0 {
+				t.Errorf("%s: %d of %d polls have downloaded the object, expected none of several", name, store.downloadCount.Load(), getCount)
+			}
+		})
+	}
+}
+
+func TestPollConfirmsNoPutThatHasLost(t *testing.T) {
+	runSwapper(t, &timedStore{putEffectDelay: 50 * time.Millisecond}, func(s *swapper) {
+		other := codec.SealEnvelope(codec.KindProbe, []byte("other"))
+		time.AfterFunc(45*time.Millisecond, func() { _, _ = s.store.Store.PutObject(s.t.Context(), "head", other, s.eTag) })
+		current, isOwn, err := s.SwapObject(s.t.Context(), Swap{Name: "head", Body: codec.SealEnvelope(codec.KindProbe, []byte("own")), ExpectedETag: s.eTag, Budget: 2.5})
+		if err != nil || isOwn || current.ETag != objectstore.ComputeETag(other) || s.store.downloadCount.Load() < 2 {
+			s.t.Errorf("isOwn=%t err=%v downloadCount=%d, expected the other object, after polls of the earlier one", isOwn, err, s.store.downloadCount.Load())
+		}
+		time.Sleep(time.Second)
 	})
 }
 

@@ -53,6 +53,7 @@ func (c *Client) SwapObject(ctx context.Context, swap Swap) (current objectstore
 		x.sendPut(swap.Body, swap.ExpectedETag)
 	}
 	c.Telemetry.AddCount(telemetry.StoreCopy, plan.CopyCount-1)
+	predicted := c.predictObject(&swap, pollsOwnPut)
 	var refusedAt time.Time
 	for isRefused := false; ; {
 		result, isDue, err := x.receiveReply(ctx, poll)
@@ -69,7 +70,11 @@ func (c *Client) SwapObject(ctx context.Context, swap Swap) (current objectstore
 				x.sendPut(swap.Body, swap.ExpectedETag)
 			}
 		case errors.Is(result.err, errInterrupted):
-			x.sendGet(swap.ExpectedETag)
+			if predicted.ETag != objectstore.NoETag {
+				x.sendPredictedPoll(predicted)
+			} else {
+				x.sendGet(swap.ExpectedETag)
+			}
 			if pollCount++; pollCount < plan.PollCount {
 				poll = time.After(plan.PollInterval)
 			}
@@ -77,7 +82,7 @@ func (c *Client) SwapObject(ctx context.Context, swap Swap) (current objectstore
 			if swap.ReportAccepted != nil {
 				swap.ReportAccepted()
 			}
-			if pollsOwnPut {
+			if c.polls.checkPrediction(predicted, result.object.ETag); pollsOwnPut {
 				c.polls.recordSwap(false)
 			}
 			return result.object, true, nil
@@ -92,6 +97,9 @@ func (c *Client) SwapObject(ctx context.Context, swap Swap) (current objectstore
 		case result.err == nil && result.object.ETag != swap.ExpectedETag:
 			if isOwn = bytes.Equal(result.object.Body, swap.Body); pollsOwnPut {
 				c.polls.recordSwap(true)
+			}
+			if isOwn {
+				c.polls.checkPrediction(predicted, result.object.ETag)
 			}
 			return result.object, isOwn, nil
 		case errors.Is(result.err, objectstore.ErrNotFound) && swap.ExpectedETag != objectstore.NoETag:

@@ -2,6 +2,12 @@ package mutation
 
 // storeMutations break the handling of stores that reject or refuse requests, or ignore conditions, and the batches that save PUTs.
 var storeMutations = []Mutation{
+	{"poll-confirms-unchanged-object", "internal/storeio", "TestPollConfirmsNoPutThatHasLost", []Edit{
+		{"internal/storeio/speculation.go", `x.name, predicted.ETag)`, `x.name, predicted.ETag)
+		if err == nil {
+			err = objectstore.ErrNotModified
+		}`},
+	}},
 	{"read-converts-legacy-head", scenarios, "TestReadsDoNotConvertLegacyDatabase", []Edit{
 		{"internal/partition/directory/descriptor.go", `client.SetWriteGate(format.checkPut)`, ``},
 	}},
