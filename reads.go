@@ -83,7 +83,7 @@ func (db *DB) ScanHistory(ctx context.Context, key string, query HistoryQuery) i
 			return err
 		}
 		scan := read.HistoryScan{Key: internalKey, Reverse: query.Reverse, After: uint64(query.After), Limit: query.Limit}
-		return db.getEngine().GetReader().ScanHistory(ctx, scan, read.Options{}, exportVersionsTo(yield))
+		return db.getEngine().GetReader().ScanHistory(ctx, scan, read.Options{AcceptsLease: true}, exportVersionsTo(yield))
 	})
 }
 

@@ -203,7 +203,7 @@ func (p pointReads[K, V]) ScanHistory(ctx context.Context, db *ledger.DB, key K,
 		}
 		scan := read.HistoryScan{Key: internalKey, Reverse: query.Reverse, After: uint64(query.After), Limit: query.Limit}
 		return catalog.ConsumeEntries(func(visit func(tree.Entry) bool) error {
-			return e.GetReader().ScanHistory(ctx, scan, read.Options{}, visit)
+			return e.GetReader().ScanHistory(ctx, scan, read.Options{AcceptsLease: true}, visit)
 		}, func(entry tree.Entry) (bool, error) {
 			record, err := p.records.decodeRecord(entry)
 			return err == nil && yield(record), err

@@ -68,7 +68,7 @@ func (m *Manager) loadView(ctx context.Context, start string, needed demand) (*V
 	defer step.EndStep()
 	for m.Peers != nil && needed.extent != nil {
 		if cached := m.heads.GetView(start); cached != nil && needed.Freshness != (Freshness{}) && needed.AcceptsRequest(cached.Sequence, cached.RequestedAt) &&
-			!m.shouldConfirmBesideNodes(ctx, cached, needed) {
+			!m.prefersPeerNodes(ctx, cached, needed) {
 			return cached, nil
 		}
 		if view, err := m.loadOwnerPartialView(ctx, start, needed); errors.Is(err, peer.ErrViewTooLarge) {

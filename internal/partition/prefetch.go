@@ -119,10 +119,18 @@ func (p Prefetcher) prefetchStoredHead(ctx context.Context, start string) error 
 	})
 }
 
-// shouldConfirmBesideNodes reports whether the owner of cached has to fetch a node for a strong read. Another GET of the head then
-// takes no time. A view from before the caller's other reads, as that of a prefetch is, would cost those a second pass.
-func (m *Manager) shouldConfirmBesideNodes(ctx context.Context, cached *View, needed demand) bool {
-	if owner, _ := m.Peers.Mesh.FindOwner(peer.HashHead(cached.Keys.Start)); owner != m.Peers.Mesh.GetSelf() || needed.Sequence == 0 || needed.extent.Count == 0 {
+// prefersPeerNodes reports whether a read should call a peer, although cached is recent enough for it.
+//
+// The replicas of a head have its leaves, and its owner and its validator do not. If the owner has to fetch a node for a strong read, another
+// GET of the head takes no time. A view from before the caller's other reads, as that of a prefetch is, would cost those a second pass.
+func (m *Manager) prefersPeerNodes(ctx context.Context, cached *View, needed demand) bool {
+	if needed.extent.Count == 0 {
+		return false
+	}
+	if needed.Sequence == 0 {
+		return needed.OwnerMaxAge == 0 && m.Planner.hasReplicas(cached)
+	}
+	if owner, _ := m.Peers.Mesh.FindOwner(peer.HashHead(cached.Keys.Start)); owner != m.Peers.Mesh.GetSelf() {
 		return false
 	}
 	_, _, err := cached.FindVersion(ctx, tree.CachedSource{Source: m.Objects}, needed.extent.Keys.Start)

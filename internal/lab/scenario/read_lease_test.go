@@ -266,6 +266,20 @@ func TestLeasedReadSeesPutThatAppliesWithoutReply(t *testing.T) {
 	}
 }
 
+func TestLeasedHistoryHasLastCommit(t *testing.T) {
+	runWithReadLeases(t, func(f *leasedFleet) {
+		f.owner.commitValues("a1=new")
+		var values []string
+		startedAt := time.Now()
+		for entry, err := range f.caller.ScanHistory(f.t.Context(), "a1", ledger.HistoryQuery{Reverse: true, Limit: 5}) {
+			requireNoError(f.t, err)
+			values = append(values, string(entry.Value))
+		}
+		requireEqual(f.t, "values", fmt.Sprint(values), "[new old]")
+		requireEqual(f.t, "has waited for the store", time.Since(startedAt) >= scenario.RoundTrip, false)
+	})
+}
+
 func TestOnlyApplicationReadsOfThePresentUseLease(t *testing.T) {
 	runWithReadLeases(t, func(f *leasedFleet) {
 		useCount := f.sumCounters("read_lease:used")

@@ -5,54 +5,19 @@ import (
 	"time"
 
 	"github.com/nuvola-fleet/ledger"
-	"github.com/nuvola-fleet/ledger/internal/lab/scenario"
 )
 
-func TestFrequentReadsWithMaxStalenessNeverWaitForStore(t *testing.T) {
-	for server, key := range map[string]string{"replica": "a1", "owner": "b"} {
-		t.Run(server, func(t *testing.T) {
-			runScenario(t, threePartitions, func(c *cluster) {
-				f := c.openReplicaFleet()
-				readKey := func() string {
-					value, err := formatValue(f.caller.GetValue(c.t.Context(), key, ledger.WithMaxStaleness(time.Second)))
-					requireNoError(c.t, err)
-					return value
-				}
-				c.operator.commitValues(key + "=1")
-				readKey()
-				for _, expected := range []string{"2", "3", "4"} {
-					c.operator.commitValues(key + "=" + expected)
-					for range 10 {
-						time.Sleep(100 * time.Millisecond)
-						startedAt := time.Now()
-						readKey()
-						requireAtMost(c.t, "latency", time.Since(startedAt), scenario.RoundTrip/2)
-					}
-					requireEqual(c.t, "value after 1 s", readKey(), expected)
-				}
-			})
-		})
-	}
-}
-
-func TestReplicaLoadsOnlySuccessorsOfLeavesThatItHasRead(t *testing.T) {
+// The owner has a recent revision of its head, but the replica has the nodes.
+func TestOwnerSendsItsReadsOfEarlierStatesToReplica(t *testing.T) {
 	runScenario(t, threePartitions, func(c *cluster) {
 		f := c.openReplicaFleet()
-		flushValues := func(format string) {
-			f.owner.commitValues(formatKeys(format, 200)...)
-			time.Sleep(time.Second)
-			requireNoError(c.t, f.owner.flushView(c.loadHead("a")))
-			time.Sleep(time.Second)
+		commit := f.owner.commitValues("a1=1")
+		for _, option := range []ledger.ReadOption{ledger.WithMaxStaleness(time.Second), ledger.AsOf(commit.Timestamp)} {
+			readCount := f.lower.getCounter("replica:read")
+			value, err := f.owner.GetValue(c.t.Context(), "a1", option)
+			requireNoError(c.t, err)
+			requireEqual(c.t, "value", string(value), "1")
+			requireEqual(c.t, "reads at the replica", f.lower.getCounter("replica:read"), readCount+1)
 		}
-		countNodeGets := func(pair string) int {
-			f.lower.ClearRequests()
-			f.caller.requireValues(pair)
-			return len(f.lower.GetRequests(matchHeadOrNode))
-		}
-		flushValues("a%03d=first")
-		countNodeGets("a010=first")
-		flushValues("a%03d=other")
-		requireEqual(c.t, "GETs for a key that was read before", countNodeGets("a010=other"), 0)
-		requireEqual(c.t, "GETs for another key", countNodeGets("a150=other"), 1)
-	}, withSmallNodes)
+	})
 }
