@@ -42,6 +42,7 @@ type Endpoint struct {
 	writers   Writers
 	turns     *turn.Table
 	nodes     Nodes
+	nodeParts *partCache
 	revisions *revisionCache
 	handlers  map[mesh.Method]mesh.Handler
 	mailboxes *mailbox.Service

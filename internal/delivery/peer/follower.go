@@ -235,7 +235,7 @@ func (f *follower) requestSlice(ctx context.Context, query sliceQuery) (*servedV
 	s.sliceMaps.StoreSliceMap(f.start, laterMap)
 	s.revisions.retainRevision(view.servedRevision)
 	if len(replaced) > 0 && !s.ownsHead(f.start) { // The owner needs the ETags of the nodes that it reclaims.
-		s.scheduleEviction(replaced)
+		s.scheduleEviction(replaced, f.bounds)
 	}
 	return view, nil
 }

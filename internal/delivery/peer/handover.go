@@ -74,14 +74,15 @@ func (m *SliceMaps) findStart(headHash uint64) (string, bool) {
 
 // listCachedNodes returns the cached nodes of both trees within bounds, from the roots down.
 func (s *replicaServer) listCachedNodes(contents *head.Contents, bounds keyrange.Range) (ids []tree.ObjectID) {
+	nodes := s.getNodes(bounds)
 	keys := [...]keyrange.Range{tree.SectionLive: bounds, tree.SectionHistory: head.GetHistoryRange(bounds)}
 	parents := []*tree.Node{{Section: tree.SectionLive, Children: contents.LiveRoot}, {Section: tree.SectionHistory, Children: contents.HistoryRoot}}
 	for index := 0; index < len(parents); index++ {
 		for _, pointer := range parents[index].Children {
-			if len(ids) == maxHandedOverNodeCount || !pointer.Keys.OverlapsRange(keys[parents[index].Section]) || !s.nodes.HasNode(pointer.ID) {
+			if len(ids) == maxHandedOverNodeCount || !pointer.Keys.OverlapsRange(keys[parents[index].Section]) || !nodes.HasNode(pointer.ID) {
 				continue
 			}
-			if node := s.nodes.GetCachedNode(pointer.ID); node != nil {
+			if node := nodes.GetCachedNode(pointer.ID); node != nil {
 				ids, parents = append(ids, pointer.ID), append(parents, node)
 			}
 		}

@@ -74,43 +74,59 @@ func getNewNode(d *codec.Decoder) newNode {
 func (p *Publisher) AnnounceNodes(view *delivery.View, nodes []*tree.Node) {
 	for _, slice := range p.sliceMaps.GetSliceMap(view.Keys.Start).Slices {
 		var selected []newNode
+		var parts []*tree.Node
 		for _, node := range nodes {
-			if described := describeNode(node); described.keys.OverlapsRange(getSectionKeys(node.Section, slice.Keys)) {
+			described := describeNode(node)
+			if !described.keys.OverlapsRange(getSectionKeys(node.Section, slice.Keys)) {
+				continue
+			}
+			if part := selectNodePart(node, slice.Keys); part != nil {
+				parts = append(parts, part)
+			} else {
 				selected = append(selected, described)
 			}
 		}
-		if len(selected) == 0 {
+		if len(selected)+len(parts) == 0 {
 			continue
 		}
 		var e codec.Encoder
 		e.PutString(view.Keys.Start)
 		e.PutRange(slice.Keys)
 		codec.PutList(&e, selected, putNewNode)
+		codec.PutList(&e, parts, putNodePart)
+		message := codec.CompressMessage(e.Bytes)
 		for _, unit := range slice.Units {
 			p.Tasks.StartGoroutine(func(ctx context.Context) {
 				ctx, cancel := context.WithTimeout(overload.WithPriority(ctx, overload.PriorityRead), policy.PrefetchTimeout)
 				defer cancel()
 				if member, found := p.Mesh.FindOwner(unit); found {
-					_, _ = p.CallMember(ctx, member, methodLoadNodes, e.Bytes) // Without it, the replica loads the nodes on demand.
+					_, _ = p.CallMember(ctx, member, methodLoadNodes, message) // Without it, the replica loads the nodes on demand.
 				}
 			})
 		}
 	}
 }
 
-// serveNewNodes loads the inner nodes, and the successors of the cached leaves.
+// serveNewNodes stores the parts of upper nodes. It loads the other inner nodes, and the successors of the cached leaves.
 func (s *replicaServer) serveNewNodes(ctx context.Context, d *codec.Decoder, e *codec.Encoder) error {
-	id, nodes := sliceID{d.GetString(), getKeys(d)}, codec.GetList(d, getNewNode)
+	if err := codec.DecompressMessage(d); err != nil {
+		return err
+	}
+	id, nodes, parts := sliceID{d.GetString(), getKeys(d)}, codec.GetList(d, getNewNode), codec.GetList(d, getNodePart)
 	e.PutBool(true)
 	f, found := s.followers.Peek(id)
 	if err := d.FinishDecoding(); err != nil || !found || f.latest.Load() == nil {
 		return err
 	}
+	for _, part := range parts {
+		s.Telemetry.CountEvent(telemetry.ReplicaNodePrefetched)
+		s.nodeParts.storePart(part, f.bounds)
+	}
 	view, mayLoadLeaves := f.latest.Load(), !s.Overload.IsShortOfCPU() && !s.Overload.IsStoreRefusing()
 	roots := [...]tree.Root{tree.SectionLive: view.LiveRoot, tree.SectionHistory: view.HistoryRoot}
 	nodes = slices.DeleteFunc(nodes, func(node newNode) bool {
 		keys := node.keys.IntersectRange(getSectionKeys(node.section, id.bounds))
-		return node.isLeaf && (!mayLoadLeaves || !s.hasCachedLeaf(roots[node.section], keys))
+		return node.isLeaf && (!mayLoadLeaves || !hasCachedLeaf(s.getNodes(f.bounds), roots[node.section], keys))
 	})
 	return background.RunParallel(markRead(ctx), len(nodes), func(ctx context.Context, index int) error {
 		s.Telemetry.CountEvent(telemetry.ReplicaNodePrefetched)
@@ -120,17 +136,17 @@ func (s *replicaServer) serveNewNodes(ctx context.Context, d *codec.Decoder, e *
 }
 
 // hasCachedLeaf reports whether the cache has a leaf below pointers that is next to keys, or overlaps them.
-func (s *replicaServer) hasCachedLeaf(pointers []tree.Pointer, keys keyrange.Range) bool {
+func hasCachedLeaf(nodes Nodes, pointers []tree.Pointer, keys keyrange.Range) bool {
 	for index := range pointers {
 		pointer := &pointers[index]
 		isBefore := pointer.Keys.Start <= keys.Start && (index+1 == len(pointers) || pointers[index+1].Keys.Start > keys.Start)
-		if !isBefore && !pointer.Keys.OverlapsRange(keys) || !s.nodes.HasNode(pointer.ID) {
+		if !isBefore && !pointer.Keys.OverlapsRange(keys) || !nodes.HasNode(pointer.ID) {
 			continue
 		}
 		if pointer.Height == 0 {
 			return true
 		}
-		if node := s.nodes.GetCachedNode(pointer.ID); node != nil && s.hasCachedLeaf(node.Children, keys) {
+		if node := nodes.GetCachedNode(pointer.ID); node != nil && hasCachedLeaf(nodes, node.Children, keys) {
 			return true
 		}
 	}
@@ -158,10 +174,10 @@ func getReplacedNodes(d *codec.Decoder) []tree.ObjectID {
 }
 
 // scheduleEviction leaves time for the reads that still have the earlier revision.
-func (s *replicaServer) scheduleEviction(replaced []tree.ObjectID) {
+func (s *replicaServer) scheduleEviction(replaced []tree.ObjectID, bounds keyrange.Range) {
 	time.AfterFunc(policy.MaxReplicaViewAge, func() {
 		for _, id := range replaced {
-			s.nodes.EvictReplacedNode(id)
+			s.getNodes(bounds).EvictReplacedNode(id)
 		}
 	})
 }

@@ -48,7 +48,7 @@ const (
 
 // Nodes is the node cache of an instance.
 type Nodes interface {
-	tree.Source
+	tree.BudgetedSource
 	// HasNode reports whether the node is cached, without marking it as used.
 	HasNode(id tree.ObjectID) bool
 	// EvictReplacedNode drops a node that an edit has replaced.
@@ -89,6 +89,7 @@ func NewService(store *storeio.Client, names storeio.Names, host Host, nodes Nod
 		Services: store.Services, Mesh: mesh.NewMesh(store, names), store: store, host: host, nodes: nodes, mailboxes: mailboxes,
 		handlers: map[mesh.Method]mesh.Handler{}, revisions: newRevisionCache(store.Settings.CacheSize / revisionCacheRatio),
 	}
+	endpoint.nodeParts = newPartCache(store.Settings.CacheSize / partCacheRatio)
 	endpoint.Leases = readlease.NewService(store.Services, endpoint.Mesh, leaseHost{endpoint}, store.GetFleetClock().GetMachineID())
 	sliceMaps := newSliceMaps(endpoint)
 	client, encoder := &Client{Endpoint: endpoint, sliceMaps: sliceMaps}, &viewEncoder{Endpoint: endpoint, sliceMaps: sliceMaps}

@@ -78,7 +78,7 @@ func (v *viewEncoder) readFragment(ctx context.Context, source tree.Source, serv
 }
 
 func (v *viewEncoder) encodeFragment(ctx context.Context, e *codec.Encoder, served *servedRevision, query *fragmentQuery, bounds keyrange.Range) error {
-	f, err := v.readFragment(ctx, v.nodes, served, query.section, query.options, fragmentLimits{bounds: bounds})
+	f, err := v.readFragment(ctx, v.getNodes(bounds), served, query.section, query.options, fragmentLimits{bounds: bounds})
 	if f == nil {
 		return failure.ErrNotInPartialView
 	}

@@ -143,11 +143,11 @@ func (v *viewEncoder) readFragments(ctx context.Context, served *servedRevision,
 		return err
 	}
 	// Point reads in cached nodes need no goroutine. The caller runs the last scan in any case.
-	cachedCount := 0
-	for cachedCount < len(scans)-1 && scans[cachedCount].IsPointRead() && readScan(ctx, tree.CachedSource{Source: v.nodes}, cachedCount) == nil {
+	cachedCount, nodes := 0, v.getNodes(limits.bounds)
+	for cachedCount < len(scans)-1 && scans[cachedCount].IsPointRead() && readScan(ctx, tree.CachedSource{Source: nodes}, cachedCount) == nil {
 		cachedCount++
 	}
-	err := background.RunParallel(ctx, len(scans)-cachedCount, func(ctx context.Context, index int) error { return readScan(ctx, v.nodes, cachedCount+index) })
+	err := background.RunParallel(ctx, len(scans)-cachedCount, func(ctx context.Context, index int) error { return readScan(ctx, nodes, cachedCount+index) })
 	isOmitted := func(f *tree.Fragment) bool { return f == nil }
 	return viewFragments{slices.DeleteFunc(fragments[:liveCount], isOmitted), slices.DeleteFunc(fragments[liveCount:], isOmitted)}, err
 }

@@ -191,7 +191,7 @@ func (n *Notifier) watchSlice(ctx context.Context, h *watchedSlice) {
 		case err != nil:
 			n.fireWatches(h, 0, nil, n.listCandidates(h, nil, []keyrange.Range{{}})) // The subscribers meet the error themselves.
 		default:
-			n.compareWatches(stepContext, h, view, n.listCandidates(h, added, view.ListPossibleChanges(stepContext, n.nodes, span, compared)))
+			n.compareWatches(stepContext, h, view, n.listCandidates(h, added, view.ListPossibleChanges(stepContext, n.getNodes(h.bounds), span, compared)))
 			n.mutex.Lock()
 			h.comparedSequence, h.comparedRevision = freshness.Sequence, view.Revision
 			n.mutex.Unlock()
@@ -233,7 +233,7 @@ func (n *Notifier) compareWatches(ctx context.Context, h *watchedSlice, view *se
 		if _, isFenced := view.FindViolatedFence(w.fences); isFenced || !view.IsActive() || !view.Keys.ContainsRange(w.read.Keys) {
 			ended = append(ended, w)
 		} else if w.read.Revision < view.Revision {
-			if view.MayInvalidateRead(ctx, n.nodes, w.read) {
+			if view.MayInvalidateRead(ctx, n.getNodes(h.bounds), w.read) {
 				changed = append(changed, w)
 			}
 			w.read.Revision = view.Revision

@@ -36,6 +36,10 @@ var readLeaseMutations = []Mutation{
 	{"lease-ignores-suspension", "internal/base/config", "TestElapsedTimeCountsSuspensionAndIgnoresBackwardStep", []Edit{
 		{"internal/base/config/config.go", `max(now.Sub(since), now.Round(0).Sub(since.Round(0)))`, `now.Sub(since)`},
 	}},
+	{"node-part-serves-other-slice", scenarios, "TestReplicaReadsPartsOfUpperNodesOnlyInTheirSlice", []Edit{
+		{peerPackage + "/node_parts.go", `partKey{part.ID, bounds}`, `partKey{id: part.ID}`},
+		{peerPackage + "/node_parts.go", `Get(partKey{id, n.bounds})`, `Get(partKey{id: id})`},
+	}},
 	{"lease-accepts-later-clock-reading", scenarios, "TestLeaseIsNotUsedWithClockReadingAfterItsRenewal", []Edit{{leaseClockFile, ` || readingAge < age`, ``}}},
 	{"lease-holder-ignores-put-in-flight", scenarios, "TestLeasedReadSeesPutThatAppliesWithoutReply", []Edit{
 		{leaseHolderFile, `[]Invalidation{{revision, l.pendingKeys}}`, `nil`},
