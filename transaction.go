@@ -12,6 +12,7 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/engine"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/format/tree"
+	"github.com/nuvola-fleet/ledger/internal/jobs"
 	"github.com/nuvola-fleet/ledger/internal/txn"
 )
 
@@ -143,15 +144,14 @@ func (tx *Tx) InsertValue(key string, value []byte) {
 func (tx *Tx) DeleteValue(key string) { tx.addWrite(key, head.Write{Operation: head.OperationDelete}) }
 
 // DeleteRange deletes every value in keys, atomically with the transaction's other writes. It reads
-// nothing, and its cost follows the count of partitions, not of keys. Each key that had a value gets a
+// none of them, and its cost follows the count of partitions, not of keys. Each key that had a value gets a
 // deletion in its history. Idempotency records and the transaction's own appends stay.
 func (tx *Tx) DeleteRange(keys KeyRange) {
 	internalKeys, err := keys.importRange()
-	if err != nil {
-		tx.getTransaction().RecordError(err)
-		return
+	if err == nil {
+		err = jobs.DeleteRange(engine.UnwrapHandle(tx).GetRun(), internalKeys)
 	}
-	tx.getTransaction().DeleteRange(head.DeletedRange{Keys: internalKeys})
+	tx.getTransaction().RecordError(err)
 }
 
 // CompareAndSetValue sets the value of key. The commit fails with

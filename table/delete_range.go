@@ -9,6 +9,7 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
 	"github.com/nuvola-fleet/ledger/internal/indexing"
+	"github.com/nuvola-fleet/ledger/internal/jobs"
 	"github.com/nuvola-fleet/ledger/internal/jobs/recordbatch"
 	"github.com/nuvola-fleet/ledger/internal/read"
 	"github.com/nuvola-fleet/ledger/tuple"
@@ -50,13 +51,12 @@ func (t *Table[K, V]) getDeletionScan(query Query) (read.Scan, error) {
 // DeleteStream deletes the events that stream has before tx, with one ledger.Tx.DeleteRange. The appends of tx stay, in whatever order
 // it makes the calls. Feeds show each deletion, and reads of the past find the events. A listing that continues with Query.After skips them.
 func (l *Log[K, V]) DeleteStream(tx *ledger.Tx, stream K) {
-	transaction := engine.UnwrapHandle(tx).GetTransaction()
+	run := engine.UnwrapHandle(tx).GetRun()
 	prefix, err := l.records.encodeKey(stream)
-	if err != nil {
-		transaction.RecordError(err)
-		return
+	if err == nil {
+		err = jobs.DeleteRange(run, keyrange.ForPrefix(prefix))
 	}
-	transaction.DeleteRange(head.DeletedRange{Keys: keyrange.ForPrefix(prefix)})
+	run.Transaction.RecordError(err)
 }
 
 // DeleteRecord adds a deletion to the history of key, whether or not it has a record. The next add starts from 0. It does not read key.

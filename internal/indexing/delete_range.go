@@ -8,6 +8,7 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/catalog"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
+	"github.com/nuvola-fleet/ledger/internal/jobs"
 	"github.com/nuvola-fleet/ledger/internal/read"
 )
 
@@ -28,9 +29,8 @@ func (s *RunState) DeleteUnreadRange(d *catalog.TableDeclaration, scan read.Scan
 			s.DeleteRecord(d, change.final.Key)
 		}
 	}
-	s.Transaction.DeleteRange(head.DeletedRange{Keys: scan.Keys})
 	s.deletedRanges = append(s.deletedRanges, scan.Keys)
-	return true, nil
+	return true, jobs.DeleteRange(s.Run, scan.Keys)
 }
 
 // isInDeletedRange reports whether DeleteUnreadRange has discarded the stored record with key.
@@ -58,5 +58,12 @@ func (s *RunState) DeleteRange(d *catalog.TableDeclaration, scan read.Scan) erro
 	for _, record := range records {
 		s.DeleteRecord(d, record.Key)
 	}
-	return nil
+	if len(records) == scan.Limit { // The rest of the range stays.
+		return nil
+	}
+	revertible, err := jobs.ListAllRevertibleDeletions(s.Run, scan.Keys, d.HasRecordKey)
+	for _, key := range revertible {
+		s.DeleteRecord(d, key)
+	}
+	return err
 }

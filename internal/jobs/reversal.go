@@ -54,11 +54,6 @@ func (s *ReversalScan) VisitReversals(ctx context.Context, visit func(Reversal) 
 	if batchCount, err := log.LoadAllBatches(ctx); err != nil || batchCount == 0 {
 		return err
 	}
-	// A later commit ends the reversal of its key, so the scan must reach the present.
-	timestamp, err := loadMaxCommitTimestamp(ctx, s.Job.Engine, s.Keys)
-	if err != nil {
-		return err
-	}
 	var page []Reversal
 	var visitErr error
 	addVersion := func(version tree.Entry) bool {
@@ -76,13 +71,22 @@ func (s *ReversalScan) VisitReversals(ctx context.Context, visit func(Reversal) 
 		}
 		return visitErr == nil
 	}
-	for _, keys := range s.Keys {
-		_, _, err := s.Job.Engine.GetReader().ScanVersionsAfter(read.WithoutValues(ctx), keys, s.Job.Cutoff, max(timestamp, s.Job.UpdateTimestamp), addVersion)
-		if err := cmp.Or(visitErr, err); err != nil {
-			return err
-		}
+	if err := s.Job.scanVersions(ctx, s.Keys, addVersion); err != nil || visitErr != nil {
+		return cmp.Or(visitErr, err)
 	}
 	return s.visitPage(ctx, log, page, visit)
+}
+
+// scanVersions passes the versions in scope from the cutoff to the present, without their values, to visit until that returns false.
+func (j *Job) scanVersions(ctx context.Context, scope keyrange.Set, visit func(tree.Entry) bool) error {
+	timestamp, err := loadMaxCommitTimestamp(ctx, j.Engine, scope)
+	for index, needsMore := 0, true; index < len(scope) && needsMore && err == nil; index++ {
+		_, _, err = j.Engine.GetReader().ScanVersionsAfter(read.WithoutValues(ctx), scope[index], j.Cutoff, max(timestamp, j.UpdateTimestamp), func(version tree.Entry) bool {
+			needsMore = visit(version)
+			return needsMore
+		})
+	}
+	return err
 }
 
 func (s *ReversalScan) visitPage(ctx context.Context, log *BatchLog, page []Reversal, visit func(Reversal) error) error {

@@ -37,6 +37,9 @@ func (d *Deleter) GetRoundSize() int { return roundWidth * max(d.batchSize, cata
 
 // DeleteRange deletes the records of scan, each of which has existed during the call.
 func (d *Deleter) DeleteRange(ctx context.Context, scan read.Scan) error {
+	if err := d.repeatRevertibleDeletions(ctx, scan); err != nil {
+		return err
+	}
 	var isDeleted bool
 	_, err := jobs.CommitTransaction(ctx, d.Engine, func(run *engine.Run) (err error) {
 		isDeleted, err = indexing.GetRunState(run).DeleteUnreadRange(d.Table, scan)
@@ -54,6 +57,21 @@ func (d *Deleter) DeleteRange(ctx context.Context, scan read.Scan) error {
 		}
 		return true, d.DeleteRecords(ctx, keys)
 	})
+}
+
+// repeatRevertibleDeletions keeps the cancellation of a job from returning records of scan. A scan with a limit may leave any record.
+func (d *Deleter) repeatRevertibleDeletions(ctx context.Context, scan read.Scan) (err error) {
+	for hasMore := scan.Limit == 0; hasMore && err == nil; {
+		_, err = jobs.CommitTransaction(ctx, d.Engine, func(run *engine.Run) error {
+			keys, err := jobs.ListRevertibleDeletions(run, scan.Keys, d.Table.HasRecordKey, maxBatchSize)
+			for _, key := range keys {
+				indexing.GetRunState(run).DeleteRecord(d.Table, key)
+			}
+			hasMore = len(keys) == maxBatchSize
+			return err
+		})
+	}
+	return err
 }
 
 // DeleteRecords deletes those of keys that have a record. It sorts keys, so that each transaction touches few partitions.

@@ -14,6 +14,9 @@ var rangeDeletionMutations = []Mutation{
 	{"range-deletion-covers-other-tables", "table", "TestDeleteRangeDeletesOnlyItsQueryAndKeepsHistory", []Edit{
 		{"internal/indexing/delete_range.go", ` || !d.IsContiguous(scan.Keys)`, ``},
 	}},
+	{"cancellation-reverts-range-deletion", "internal/jobs", "TestCancellationKeepsRangeDeletionAtAnyTime", []Edit{
+		{"internal/jobs/range_deletion.go", `version.IsTombstone() && log.HasVersion`, `!version.IsTombstone() && log.HasVersion`},
+	}},
 	{"put-after-range-deletion-keeps-old-fields", "table", "TestDeleteRangeFollowsProgramOrder", []Edit{
 		{"internal/indexing/maintain.go", ` || s.isInDeletedRange(write.Key)`, ``},
 	}},

@@ -60,7 +60,7 @@ func TestRangeDeletionIsAtomicWhileItIsAnIntent(t *testing.T) {
 		c.operator.commitValues("a=1", "b1=1", "b2=1", "c=1")
 		c.commitWithoutResolving(deleteRange("a", "d"), withLongExpiry)
 		c.splitAt("b2")
-		requireEqual(c.t, "intentCount", c.countIntents(), 3)
+		requireEqual(c.t, "intentCount", c.countIntents(), 4) // One is the lock on the list of jobs.
 		c.requireValues("a="+absent, "b1="+absent, "b2="+absent, "c="+absent)
 		requireEqual(c.t, "scan", c.operator.scanDatabase(), "")
 		c.operator.commitTransaction(insertValue("b2", "2"))
