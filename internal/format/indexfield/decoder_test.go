@@ -143,8 +143,12 @@ func TestRepeatedMembersAreReadAsByDecoderOrRefused(t *testing.T) {
 func checkNotations[V, I any](t *testing.T) {
 	t.Helper()
 	d := resolveStored[V, I](t, "A")
+	// Go 1.27 decodes this into a quoted float, and Go 1.26 does not.
+	if d.fields[0].elementType == "float" && d.CheckNotation(`{"A":"NaN"}`) == nil {
+		t.Errorf("definition=%v accepts NaN, expected an error", d)
+	}
 	for _, member := range []string{
-		`null`, `1`, `"1"`, `" 1"`, `1.5`, `"1.5"`, `"NaN"`, `true`, `"true"`, `"T"`, `[1]`, `"AQ=="`, `{}`,
+		`null`, `1`, `"1"`, `" 1"`, `1.5`, `"1.5"`, `true`, `"true"`, `"T"`, `[1]`, `"AQ=="`, `{}`,
 		`"2027-01-01T00:00:00Z"`, `"2027-01-01 00:00:00Z"`, `"2027-01-01T00:00:00+0100"`,
 	} {
 		value := `{"A":` + member + `}`
