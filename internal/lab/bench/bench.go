@@ -108,7 +108,10 @@ func (d *driver) runLoad(ctx context.Context, w workload) error {
 	}}
 	defer d.pool.stopSlots()
 	slotCount := d.getMachineShare(d.instanceCount)
-	d.reportStep("Starting %d instances", slotCount)
+	if d.pool.initialCount = slotCount; d.options.Phases.hasGrowth() {
+		d.pool.initialCount = max(slotCount/10, 2)
+	}
+	d.reportStep("Starting %d instances", d.pool.initialCount)
 	if err := d.pool.startSlots(ctx, slotCount, d.platform.startConcurrency); err != nil {
 		return err
 	}

@@ -10,6 +10,7 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/delivery/peer"
 	"github.com/nuvola-fleet/ledger/internal/engine"
 	"github.com/nuvola-fleet/ledger/internal/lab/bench/dataset"
+	"github.com/nuvola-fleet/ledger/internal/lab/storecluster"
 )
 
 // getRestartOffset returns the delay that lets the operations of the previous phase end before a restart.
@@ -28,6 +29,21 @@ func (d *driver) startFaults(ctx context.Context) {
 			d.reportStep("Phase %s", phase.Name)
 			d.pool.setClockSkew(ctx, phase.ClockSkew)
 		})
+		if index == 0 && phase.ProfileModifiers != "" || index > 0 && phase.ProfileModifiers != d.options.Phases[index-1].ProfileModifiers {
+			d.startTicker(ctx, start, 0, func(ctx context.Context, _ arrival) {
+				if err := d.setProfile(ctx, storecluster.Profile(d.options.Profile+phase.ProfileModifiers)); err != nil && ctx.Err() == nil {
+					d.recorder.RecordViolation("the store's profile in phase %s: %v", phase.Name, err)
+				}
+			})
+		}
+		for slotIndex := d.pool.initialCount; phase.HasGrowth && slotIndex < len(d.pool.slots); slotIndex++ {
+			offset := phase.Duration * time.Duration(slotIndex-d.pool.initialCount) / time.Duration(len(d.pool.slots)-d.pool.initialCount)
+			d.startTicker(ctx, start+offset, 0, func(ctx context.Context, _ arrival) {
+				if err := d.pool.startSlot(ctx, slotIndex); err != nil && ctx.Err() == nil {
+					d.recorder.RecordViolation("grow in phase %s: %v", phase.Name, err)
+				}
+			})
+		}
 		if phase.HasRestart {
 			d.startTicker(ctx, start+phase.getRestartOffset(), 0, func(context.Context, arrival) { d.pool.killSlots(acceptAll) })
 		}

@@ -3,6 +3,7 @@ package bench
 import (
 	"context"
 	"errors"
+	"math/rand/v2"
 	"sync/atomic"
 	"time"
 
@@ -24,6 +25,8 @@ const (
 	FaultNoPut InstanceFault = "no-put"
 	// FaultSlowStore adds slowStoreDelay to every store request.
 	FaultSlowStore InstanceFault = "slow-store"
+	// FaultSlowZone makes the store requests of the standard profile four times slower.
+	FaultSlowZone InstanceFault = "slow-zone"
 	// FaultPeerCut blocks all peer traffic, FaultStoreCut all store requests, and FaultIsolate both.
 	FaultStoreCut InstanceFault = "store-cut"
 	FaultPeerCut  InstanceFault = "peer-cut"
@@ -33,7 +36,7 @@ const (
 const faultInterval, slowStoreDelay = time.Second, 500 * time.Millisecond
 
 var (
-	instanceFaults = []InstanceFault{FaultThrottle, FaultFreeze, FaultFlap, FaultNoPut, FaultSlowStore, FaultPeerCut, FaultStoreCut, FaultIsolate}
+	instanceFaults = []InstanceFault{FaultThrottle, FaultFreeze, FaultFlap, FaultNoPut, FaultSlowStore, FaultSlowZone, FaultPeerCut, FaultStoreCut, FaultIsolate}
 	errInjected    = errors.New("injected store failure")
 )
 
@@ -86,6 +89,8 @@ func (f *linkFaults) waitForStoreLink(ctx context.Context, isPut bool) error {
 	switch fault, remaining := f.getFault(); {
 	case fault == FaultSlowStore:
 		sleepFor(ctx, slowStoreDelay)
+	case fault == FaultSlowZone:
+		sleepFor(ctx, 3*(20*time.Millisecond+rand.N(60*time.Millisecond)))
 	case fault == FaultIsolate || fault == FaultStoreCut:
 		sleepFor(ctx, remaining)
 		return errInjected

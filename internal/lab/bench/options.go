@@ -76,6 +76,7 @@ type Options struct {
 
 	// Phases, if there are any, replace Duration.
 	Phases            Phases
+	RandomPhaseCount  int
 	KillCombinerEvery time.Duration
 	// KillCommitAt, if set, kills one instance between the prewrites and the commit
 	// point of a publish, at this offset from the start of the warm-up. It has no flag.
@@ -137,6 +138,7 @@ func (o *Options) RegisterFlags(flags *pflag.FlagSet) {
 
 	flags.DurationVar(&o.MinStepDuration, "min-step", o.MinStepDuration, "hold each load step of generated for at least this time, in whole seconds")
 	flags.Var(&o.Phases, "phase", "append a measured `PHASE`, instead of --duration:\n"+phaseSyntax)
+	flags.IntVar(&o.RandomPhaseCount, "random-phases", o.RandomPhaseCount, "append this many phases that combine faults drawn from --seed, each followed by one without faults")
 	flags.DurationVar(&o.KillCombinerEvery, "kill-combiner-every", o.KillCombinerEvery, "kill and replace every combiner at this interval")
 
 	flags.IntVar(&o.MachineIndex, "machine-index", o.MachineIndex, "index of this machine, from 0")
@@ -178,6 +180,8 @@ func (o *Options) validateFields() error {
 		{min(o.WarmUp, o.KillCombinerEvery) >= 0, "a duration must not be negative"},
 		{min(o.MachineTimeout, o.CheckTimeout) > 0, "--machine-timeout and --check-timeout must be positive"},
 		{min(o.RecordCount, o.TopOrgCount, o.SlugPartitionCount, o.InstanceCount, o.InstanceMemoryMiB, o.CombinerCPUCount) >= 0, "a count must not be negative"},
+		{o.Profile != string(storecluster.ProfileNone) || !slices.ContainsFunc(o.Phases, func(p Phase) bool { return p.ProfileModifiers != "" }),
+			"latency, bucket-limit and refusals in a phase require a --profile other than none"},
 		{min(o.NodeCount, o.InstanceCPUCount) >= 1, "--nodes and --instance-cpus must be at least 1"},
 		{o.NodeBandwidth == 0 || isInRange(o.NodeBandwidth, 1e5, 1e12), "--node-bandwidth must be 0, or from 1e5 to 1e12"},
 		{o.StoreURL == "" || o.NodeBandwidth == 0 && o.countNodeLosses() == 0, "--node-bandwidth and node-loss require a local cluster, without --store"},

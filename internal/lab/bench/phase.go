@@ -8,6 +8,8 @@ import (
 	"strconv"
 	"strings"
 	"time"
+
+	"github.com/nuvola-fleet/ledger/internal/lab/storenode/control"
 )
 
 const maxKillPercentPerMinute = 6000
@@ -35,6 +37,10 @@ type Phase struct {
 	TargetsOwners bool
 	// PausePercent is the share of the time for which each instance is paused.
 	PausePercent float64
+	// HasGrowth starts the run with a tenth of the instances, and the others evenly spaced over the phase.
+	HasGrowth bool
+	// ProfileModifiers is appended to Options.Profile during the phase.
+	ProfileModifiers string
 }
 
 // Phases is the value of the repeatable flag --phase.
@@ -47,8 +53,9 @@ func (*Phases) Type() string { return "phase" }
 func (*Phases) String() string { return "" }
 
 // phaseSyntax is the value of one --phase.
-const phaseSyntax = "DURATION[,name=N][,load=F][,kill=PERCENT][,skew=D][,pause=PERCENT][,restart][,kill-owner][,roll[=PERCENT]][,node-loss]" +
-	"[,throttle|freeze|flap|no-put|slow-store|peer-cut|store-cut|isolate[=PERCENT]][,owners]"
+const phaseSyntax = "DURATION[,name=N][,load=F][,kill=PERCENT][,skew=D][,pause=PERCENT][,restart][,kill-owner][,roll[=PERCENT]][,grow][,node-loss]" +
+	"[,latency=MIN-MAX][,bucket-limit=F][,refusals=PERCENT]" +
+	"[,throttle|freeze|flap|no-put|slow-store|slow-zone|peer-cut|store-cut|isolate[=PERCENT]][,owners]"
 
 // Set appends a phase in phaseSyntax.
 func (p *Phases) Set(text string) (err error) {
@@ -74,6 +81,8 @@ func (p *Phases) Set(text string) (err error) {
 		return errors.New("the percentage of pause, roll or a fault must be from 0 to 100")
 	case phase.TargetsOwners && (phase.Fault == "" || phase.Fault.takesMachines()):
 		return errors.New("owners requires a fault of single instances, such as freeze")
+	case phase.HasGrowth && p.hasGrowth():
+		return errors.New("only one phase can have grow")
 	case phase.ClockSkew < 0:
 		return errors.New("skew must not be negative")
 	}
@@ -100,6 +109,11 @@ func (p *Phase) setField(field string) (err error) {
 		}
 	case key == "pause":
 		p.PausePercent, err = strconv.ParseFloat(value, 64)
+	case key == "latency" || key == "bucket-limit" || key == "refusals":
+		p.ProfileModifiers += "," + field
+		err = control.ValidateProfile(control.ProfileStandard + control.Profile(p.ProfileModifiers))
+	case field == "grow":
+		p.HasGrowth = true
 	case field == "roll":
 		p.RollPercent = 100
 	case key == "roll":
@@ -116,6 +130,10 @@ func (p *Phase) setField(field string) (err error) {
 		err = fmt.Errorf("unknown field %q, expected %s", field, phaseSyntax)
 	}
 	return err
+}
+
+func (p *Phases) hasGrowth() bool {
+	return slices.ContainsFunc(*p, func(phase Phase) bool { return phase.HasGrowth })
 }
 
 // getPhases returns o.Phases, or one phase of o.Duration if there are none.

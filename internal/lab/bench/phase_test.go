@@ -41,10 +41,10 @@ func findResultFiles(t *testing.T, options Options) []string {
 }
 
 func TestPhaseFlagParsesEveryField(t *testing.T) {
-	phases := parsePhases(t, "1m", "5s, name=a.b,load=1.5,kill=2,skew=3m,pause=4,restart,node-loss,kill-owner,roll=10,flap=5,owners", "1s,roll")
+	phases := parsePhases(t, "1m", "5s, name=a.b,load=1.5,kill=2,skew=3m,pause=4,restart,node-loss,kill-owner,roll=10,flap=5,owners,grow,refusals=1,latency=2ms-6ms", "1s,roll")
 	expected := Phases{
 		{Name: "1", Duration: time.Minute, LoadFactor: 1},
-		{"a.b", 5 * time.Second, 1.5, 2, 3 * time.Minute, true, true, true, 10, FaultFlap, 5, true, 4},
+		{"a.b", 5 * time.Second, 1.5, 2, 3 * time.Minute, true, true, true, 10, FaultFlap, 5, true, 4, true, ",refusals=1,latency=2ms-6ms"},
 		{Name: "3", Duration: time.Second, LoadFactor: 1, RollPercent: 100},
 	}
 	if !slices.Equal(phases, expected) {
@@ -54,6 +54,7 @@ func TestPhaseFlagParsesEveryField(t *testing.T) {
 		"": "duration", "1.5s": "whole", "0s": "positive", "1s,name=1": "another", "1s,name=": "name", "1s,load=NaN": "load",
 		"1s,load=x": "syntax", "1s,kill=-1": "kill", "1s,skew=-1s": "skew", "1s,restart=no": "unknown field",
 		"1s,flap=101": "percentage", "1s,peer-cut,no-put=5": "both", "1s,roll=101": "percentage", "1s,owners": "requires a fault", "1s,isolate=33,owners": "single instances",
+		"1s,grow": "only one", "1s,refusals=101": "refusals", "1s,latency=5ms": "range",
 	} {
 		if err := phases.Set(text); err == nil || !strings.Contains(err.Error(), message) {
 			t.Errorf("Set(%q) returned %v, expected an error that contains %q", text, err, message)

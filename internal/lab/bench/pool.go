@@ -55,6 +55,7 @@ type slot struct {
 	ready chan struct{}
 	// replacements passes an instance to the supervisor, to take the place of current.
 	replacements chan *member
+	hasStarted   atomic.Bool
 }
 
 // pool keeps one running instance in each slot.
@@ -65,6 +66,10 @@ type pool struct {
 	startInstance func(ctx context.Context, clockOffset time.Duration) (instance, error)
 	getFirstKey   func() string
 
+	// initialCount slots are filled at the start. They receive the operations of the others, until startSlot.
+	initialCount int
+
+	lifetime    context.Context
 	cancel      context.CancelFunc
 	supervisors sync.WaitGroup
 	mutex       sync.Mutex
@@ -73,21 +78,25 @@ type pool struct {
 	clockSkew, killedCount atomic.Int64
 }
 
-// startSlots fills slotCount slots, concurrency at a time. The caller must call
+// startSlots creates slotCount slots and fills p.initialCount of them, concurrency at a time. The caller must call
 // stopSlots, also after an error.
 func (p *pool) startSlots(ctx context.Context, slotCount, concurrency int) error {
-	ctx, p.cancel = context.WithCancel(ctx)
-	p.slots = make([]*slot, slotCount)
-	return runInParallel(ctx, slotCount, concurrency, func(startCtx context.Context, index int) error {
-		p.slots[index] = &slot{ready: make(chan struct{}), replacements: make(chan *member)}
-		started, err := p.startMember(startCtx)
-		if err != nil {
-			return fmt.Errorf("start instance %d: %w", index, err)
-		}
-		p.slots[index].setMember(started)
-		p.supervisors.Go(func() { p.superviseSlot(ctx, p.slots[index], started) })
-		return nil
-	})
+	p.lifetime, p.cancel = context.WithCancel(ctx)
+	for range slotCount {
+		p.slots = append(p.slots, &slot{ready: make(chan struct{}), replacements: make(chan *member)})
+	}
+	return runInParallel(p.lifetime, p.initialCount, concurrency, p.startSlot)
+}
+
+func (p *pool) startSlot(ctx context.Context, index int) error {
+	started, err := p.startMember(ctx)
+	if err != nil {
+		return fmt.Errorf("start instance %d: %w", index, err)
+	}
+	p.slots[index].setMember(started)
+	p.slots[index].hasStarted.Store(true)
+	p.supervisors.Go(func() { p.superviseSlot(p.lifetime, p.slots[index], started) })
+	return nil
 }
 
 func (p *pool) stopSlots() {
@@ -185,6 +194,9 @@ func (s *slot) getMember() (*member, <-chan struct{}) {
 
 // sendOperation executes an operation on the instance of a slot.
 func (p *pool) sendOperation(ctx context.Context, slotIndex int, o operation, deadline time.Time) Response {
+	if !p.slots[slotIndex].hasStarted.Load() {
+		slotIndex %= p.initialCount
+	}
 	target, ready := p.slots[slotIndex].getMember()
 	for target == nil {
 		select {
@@ -217,6 +229,9 @@ func (p *pool) killSlot(slotIndex int, shouldKill func(*member) bool) {
 
 // replaceInstance starts a second instance for a slot, and then closes the first, as a rolling deployment does.
 func (p *pool) replaceInstance(ctx context.Context, slotIndex int) {
+	if !p.slots[slotIndex].hasStarted.Load() {
+		return
+	}
 	replacement, err := p.startMember(ctx)
 	if err != nil {
 		if ctx.Err() == nil {

@@ -36,7 +36,7 @@ func (o *Options) getRecoveryTargets() (targets []report.Target) {
 		switch {
 		case phase.beginsFault(previous):
 			addTarget(fmt.Sprintf("the %s in %s", phase.getFaultName(), phase.Name), start, index+1, maxRecoverySeconds)
-		case phase.getFaultName() == "" && (previous.Fault != "" || previous.ClockSkew > 0):
+		case phase.getFaultName() == "" && (previous.Fault != "" || previous.ClockSkew > 0 || previous.ProfileModifiers != ""):
 			addTarget(fmt.Sprintf("the %s of %s", previous.getFaultName(), previous.Name), start, index+1, maxRecoverySeconds)
 		case phase.LoadFactor < previous.LoadFactor && phase.LoadFactor <= 1:
 			addTarget("the load of "+previous.Name, start, index+1, maxRecoverySeconds)
@@ -60,6 +60,10 @@ func (p Phase) getFaultName() string {
 		return "skew"
 	case p.RollPercent > 0:
 		return "roll"
+	case p.HasGrowth:
+		return "growth"
+	case p.ProfileModifiers != "":
+		return "degraded store"
 	}
 	return ""
 }
@@ -71,7 +75,7 @@ func (p Phase) beginsFault(previous Phase) bool {
 
 // isDisturbance reports whether p begins or ends a fault, or has kills or more load than previous.
 func (p Phase) isDisturbance(previous Phase) bool {
-	return p.beginsFault(previous) || !p.hasFaultOf(previous) || p.KillPercentPerMinute > 0 || p.LoadFactor > previous.LoadFactor
+	return p.beginsFault(previous) || !p.hasFaultOf(previous) || p.ProfileModifiers != previous.ProfileModifiers || p.KillPercentPerMinute > 0 || p.LoadFactor > previous.LoadFactor
 }
 
 // getFaultTargets returns the targets of a phase that also cover the operations at its faulty instances.

@@ -86,6 +86,12 @@ func selectWorkload(options *Options) (workload, error) {
 	if options.InstanceCount != 0 && options.InstanceCount < 2*options.MachineCount {
 		return nil, newOptionsError("--instances must be at least 2 per machine")
 	}
+	if !isInRange(float64(options.RandomPhaseCount), 0, 1000) {
+		return nil, newOptionsError("--random-phases must be from 0 to 1000")
+	}
+	if err := options.addRandomPhases(); err != nil {
+		return nil, err
+	}
 	if _, isGenerated := selected.(*generatedWorkload); isGenerated {
 		if err := configureGenerated(options); err != nil {
 			return nil, err

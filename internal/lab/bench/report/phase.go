@@ -1,6 +1,7 @@
 package report
 
 import (
+	"cmp"
 	"math"
 	"slices"
 )
@@ -26,6 +27,23 @@ type PhaseReport struct {
 	PhaseSettings
 	Figures
 	Recoveries []Recovery `json:"recovery,omitempty"`
+	// WorstSecond is the one in which the operation of Recoveries has the most errors, or else the highest p99.
+	WorstSecond *WorstSecond `json:"worst_second,omitempty"`
+}
+
+// WorstSecond is one operation in one second, counted from the start of its phase.
+type WorstSecond struct {
+	Second int `json:"second"`
+	TimelineOperation
+}
+
+func findWorstSecond(points []TimelinePoint, name string) (worst *WorstSecond) {
+	for second, point := range points {
+		if operation := point.Operations[name]; worst == nil || cmp.Or(cmp.Compare(operation.ErrorCount, worst.ErrorCount), cmp.Compare(operation.P99, worst.P99)) > 0 {
+			worst = &WorstSecond{second, operation}
+		}
+	}
+	return worst
 }
 
 // Recovery is the time from the start of a phase after which each of its seconds
@@ -47,6 +65,7 @@ func (r *Report) AddPhase(settings PhaseSettings, period *Period, targets []Targ
 	view.summarizePeriod(period, targets)
 	phase := PhaseReport{PhaseSettings: settings, Figures: view.Figures}
 	if index := slices.IndexFunc(targets, func(t Target) bool { return t.metric == MetricP99 }); index >= 0 && period.MachineCount > 0 {
+		phase.WorstSecond = findWorstSecond(view.Timeline, targets[index].operation)
 		for _, factor := range recoveryFactors {
 			phase.Recoveries = append(phase.Recoveries, computeRecovery(view.Timeline, targets[index].operation, factor*targets[index].Limit))
 		}

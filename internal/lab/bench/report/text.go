@@ -47,6 +47,10 @@ func (r *Report) FormatText() string {
 	for _, phase := range r.Phases {
 		fmt.Fprintf(&text, "\nPhase %q: %g s from second %g, load factor %g, %d of %d machines\n\n%s",
 			phase.Name, phase.DurationSeconds, phase.StartSeconds, phase.LoadFactor, phase.MeasuredMachineCount, r.MachineCount, phase.formatFigures())
+		if worst := phase.WorstSecond; worst != nil {
+			fmt.Fprintf(&text, "The worst second of %s is second %d: %d answered, %d failed, p99 %s ms\n",
+				phase.Recoveries[0].Operation, worst.Second, worst.RatePerS, worst.ErrorCount, formatLatency(worst.P99))
+		}
 		for _, recovery := range phase.Recoveries {
 			verdict := "not at the end of the phase"
 			if recovery.Seconds != nil {

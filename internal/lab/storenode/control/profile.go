@@ -10,7 +10,7 @@ import (
 )
 
 // ProfileSyntax describes a Profile for the help of a flag.
-const ProfileSyntax = "none, or standard or realistic with [,latency=MIN-MAX][,late-puts][,bucket-limit[=F]][,object-limits]"
+const ProfileSyntax = "none, or standard or realistic with [,latency=MIN-MAX][,late-puts][,bucket-limit[=F]][,refusals=PERCENT][,object-limits]"
 
 // The latency range of the standard profile, and the bounds of any other.
 const (
@@ -38,6 +38,8 @@ type ProfileSettings struct {
 	HasLatePuts bool
 	// BucketFactor, unless it is 0, limits the whole bucket to this multiple of the request rates of one S3 prefix.
 	BucketFactor float64
+	// RefusedShare of the requests get HTTP 503, at random.
+	RefusedShare float64
 	// HasObjectLimits limits the GETs of each object as a cluster of several machines does.
 	HasObjectLimits bool
 }
@@ -82,6 +84,12 @@ func (s *ProfileSettings) applyModifier(field string) error {
 			return errors.New("bucket-limit must be from 0.001 to 1000")
 		}
 		s.BucketFactor = factor
+	case key == "refusals":
+		percent, err := strconv.ParseFloat(value, 64)
+		if isValid := err == nil && percent >= 0 && percent <= 100; !isValid {
+			return errors.New("refusals must be from 0 to 100")
+		}
+		s.RefusedShare = percent / 100
 	case field == "late-puts":
 		s.HasLatePuts = true
 	case field == "object-limits":

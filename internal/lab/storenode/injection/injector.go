@@ -130,6 +130,7 @@ func (f *Injector) DrawSchedule(key LimiterKey, bodySize int, arrivalTime time.T
 	if settings.BucketFactor > 0 && !drawn.IsThrottled {
 		drawn.IsThrottled = !f.getLimiter(LimiterKey{IsWrite: key.IsWrite, isBucket: true}, settings.BucketFactor).AllowN(arrivalTime, 1)
 	}
+	drawn.IsThrottled = drawn.IsThrottled || settings.RefusedShare > 0 && f.random.Float64() < settings.RefusedShare
 	drawn.EffectDelay = drawn.Latency - min(f.options.ProcessingReserve, drawn.Latency/2)
 	if !key.IsWrite || !settings.HasLatePuts {
 		drawn.EffectDelay = f.drawDuration(drawn.EffectDelay)
