@@ -13,8 +13,8 @@ That still exceeds 12 s, because a live suspect needs its round trips. The runs 
 
 **Cost.** On a slow store, a shorter pause evicts a member, which then joins again.
 
-**Still open.** The third release documents about 12 s without a condition. `TestKilledMemberIsEvictedInAboutTwelveSecondsOnSlowStore` is an expected failure.
-Callers fail over without waiting for the eviction, and no answer depends on it.
+**Second fix.** A member that has replied before, and whose connections now fail without a timeout, has exited. It gets 9 s on any store, which `TestKilledMemberIsEvictedInAboutTwelveSecondsOnSlowStore` tests.
+A lost machine looks like a live member behind a cut, so it keeps the longer delay, as the manual says. Callers fail over without waiting for the eviction, and no answer depends on it.
 
 **Failed attempt.** The suspect got 8 round trips after its poll, and at least 3 s. Each run had ten members on a store that took up to 400 ms, in virtual time. It killed one, and then cut four off from their peers for 3 minutes.
 

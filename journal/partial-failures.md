@@ -72,7 +72,24 @@ The second row and the first run of the third also ignored a growing latency, wh
 | Or no Commit is sent with under 2 s left | 87%, 76% | 87%, 85% | 2, 1 | 56%, 77% | 31%, 23% | 117, 135 |
 
 None of the last three is clearly better, so none is kept. After 6 s at four times the load with `bucket-limit=0.05`, every publish and poll of the next 8 s was answered, against 49% and 77% before.
-Next to try: an owner that refuses a Commit, finally, once it has waited half of its time for nodes or for a flush, and has been in no PUT.
+
+### Pacing reads, and sharing nodes
+
+A count by object and priority showed that nine tenths of the admitted GETs were nodes for reads, and that two thirds of all requests were refused. A store refuses at random, so a commit that needs three nodes
+in sequence waited for tokens three times. With the reads paced, two thirds of the admitted GETs were of nodes that another member already had. The first command of this section, one run each unless two figures are given:
+
+| Each row adds to the one above | 550 GETs per second: publishes | Polls | Lookups | 275: publishes | Polls | Lookups |
+| --- | --- | --- | --- | --- | --- | --- |
+| As above | 93% | 92% | 89% | 36% | 32% | 20% |
+| The node GETs of reads are paced, by 800 ms times the share of refusals | 97% | 61% | 23% | 98% | 58% | 14% |
+| Refused GETs need no token, a replica repeats a read whose node was replaced, and an owner withdraws late Commits | 100% | 48% | 18% | | | |
+| Nodes are loaded through one member | 100% | 97.5% | 93% | 100% | 71% | 44% |
+| 400 ms, and the state lasts for 5 s | 100% | 99.98% | 99.8% | 99.7% | 76% | 51% |
+| 300 ms, by the share of requests; only commits retry without tokens | | | | 99.9%, 99.7% | 63%, 87% | 47%, 48% |
+| **80 ms at a quarter, growing with the cube** | 100% | 99.5% | 99.0% | 99.98%, 99.98% | 59%, 72% | 37%, 40% |
+
+With a warm-up of 30 s before the limit of 275, the last row but one answered every call. Pacing alone made reads worse, probably because it also limited the few replicas that had the demand. Sharing spreads the GETs over all members.
+A linear rule trades publishes at the severe limit for reads at the mild one.
 
 ## A store of 2 to 6 ms
 

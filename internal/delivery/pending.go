@@ -99,6 +99,11 @@ func (p *Pending) GetPriority() overload.Priority {
 // PUT with an unknown outcome. Only a stored result then settles the request.
 func (p *Pending) MayApply() bool { return p.copyCount > 0 }
 
+// HasLeftInstance reports whether a copy may exist besides the message of a forwarded request.
+func (p *Pending) HasLeftInstance() bool {
+	return p.WasSent || p.copyCount > 1 || p.MayApply() && !p.IsForwarded
+}
+
 // AddCopy records one more copy of the request outside this process.
 func (p *Pending) AddCopy() { p.copyCount++ }
 

@@ -21,3 +21,9 @@ func IsBacklogTooLong(queuedCount int, medianAge, roundTrip, remaining time.Dura
 	}
 	return queuedCount >= minCount && medianAge > minRoundTripCount*roundTrip && remaining < requiredTime
 }
+
+// GetWithdrawalMargin returns how long before its deadline an owner refuses a Commit that has arrived with remaining, and is still
+// in no PUT. That is the time of a PUT and of the reply, on a store with slowRoundTrip and in an instance with lag.
+func GetWithdrawalMargin(remaining, slowRoundTrip, lag time.Duration) time.Duration {
+	return min(2*slowRoundTrip+GetLagTime(lag), remaining/4)
+}

@@ -6,6 +6,7 @@
 package overload
 
 import (
+	"container/list"
 	"context"
 	"sync"
 	"sync/atomic"
@@ -42,10 +43,11 @@ type State struct {
 	fallback             fallbackBudget
 
 	// mutex guards the fields below.
-	mutex sync.Mutex
-	store storeLoad
-	limit callLimit
-	calls callQueue
+	mutex   sync.Mutex
+	store   storeLoad
+	limit   callLimit
+	calls   callQueue
+	fetches fetchQueue
 	// watcherCount counts the callers of WatchLag.
 	watcherCount int
 	isSampling   bool
@@ -76,6 +78,7 @@ func NewState(environment Environment) *State {
 	environment.MaxLag = min(environment.MaxLag, time.Hour)
 	s := &State{environment: environment, limit: newCallLimit()}
 	s.Objects = Pacer{addJitter: environment.AddJitter, objects: map[string]*objectLoad{}, deadlines: map[string][]time.Time{}}
+	s.fetches.byName = map[string]*list.Element{}
 	now := time.Now()
 	s.refusal.origin, s.peerRefusal.origin, s.fallback.use.origin, s.calls.groups = now, now, now, map[string]*group{}
 	return s

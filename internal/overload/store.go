@@ -27,9 +27,12 @@ const (
 // median soon exceeds the slowest requests of the time at which the inflation began.
 type storeLoad struct {
 	// refusedShare is the share of the answered operations that were refused before their answer.
-	refusedShare      float64
-	refusedAt         time.Time
-	median, minMedian time.Duration
+	refusedShare float64
+	// refusedRequestShare is that of the requests. It rises before any operation has its answer.
+	refusedRequestShare float64
+	// refusedAt is the time of the last refusal, and overloadedAt that of the last one that was not sporadic.
+	refusedAt, overloadedAt time.Time
+	median, minMedian       time.Duration
 	// maxSlowMedian is the highest median that a slow store explains, or 0 while the latency is not inflated.
 	maxSlowMedian time.Duration
 	isQueueing    bool
@@ -66,6 +69,11 @@ func (l *storeLoad) getPressure() float64 {
 // isRefusing needs a recent refusal, because the share of an instance with few requests falls slowly.
 func (l *storeLoad) isRefusing() bool {
 	return l.refusedShare >= sporadicShare && time.Since(l.refusedAt) < objectMemory
+}
+
+// hasRefusedLately outlasts the short gaps in the refusals that pacing causes.
+func (l *storeLoad) hasRefusedLately() bool {
+	return l.isRefusing() || time.Since(l.overloadedAt) < objectMemory
 }
 
 func (l *storeLoad) addLatency(median, tail time.Duration, isLimited bool) {
@@ -113,6 +121,16 @@ func (s *State) RecordStoreAnswer(wasRefused bool) {
 	if s.store.refusedShare = addToShare(s.store.refusedShare, wasRefused, storeSampleCount); wasRefused {
 		s.store.refusedAt = time.Now()
 	}
+	s.store.refusedRequestShare = addToShare(s.store.refusedRequestShare, false, storeSampleCount)
+}
+
+// RecordStoreRefusal counts a refused request of an operation for which RecordStoreAnswer will follow.
+func (s *State) RecordStoreRefusal() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.store.refusedRequestShare = addToShare(s.store.refusedRequestShare, true, storeSampleCount); s.store.refusedRequestShare >= 2*sporadicShare {
+		s.store.overloadedAt = time.Now()
+	}
 }
 
 // IsStoreRefusing reports whether the store refuses more than sporadic requests. Each request
@@ -120,7 +138,7 @@ func (s *State) RecordStoreAnswer(wasRefused bool) {
 func (s *State) IsStoreRefusing() bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return s.store.isRefusing()
+	return s.store.hasRefusedLately()
 }
 
 // IsQueuedReply reports whether a GET of name with latency has probably waited in a queue of the store. That needs

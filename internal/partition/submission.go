@@ -25,6 +25,7 @@ type Submission struct {
 	// freshness applies to a revision on which a failed condition is reported without a PUT.
 	freshness                       Freshness
 	pending                         *delivery.Pending
+	start                           string // That of the head whose queue has pending.
 	mayApply, isContended           bool
 	isLatencyCritical, isDeferrable bool
 	wasLongLived, hasFlushed        bool
@@ -92,7 +93,7 @@ func (s *Submission) SendRequestAfter(view *View, predecessors ...*Submission) {
 
 func (s *Submission) preparePending(view *View) *delivery.Pending {
 	s.pending = delivery.NewPending(s.request)
-	s.pending.IsContended = s.isContended
+	s.start, s.pending.IsContended = view.Keys.Start, s.isContended
 	if s.mayApply {
 		s.pending.AddCopy()
 	}
@@ -114,8 +115,8 @@ func (s *Submission) WaitForOutcome(ctx context.Context) (Result, error) {
 			p.Step.EndStep()
 		case <-ctx.Done():
 			p.Step.EndStep()
+			s.mayApply = !s.manager.Writers.WithdrawRequest(s.start, p, ctx.Err())
 			close(p.Cancelled)
-			s.mayApply = true
 			return Result{}, ctx.Err()
 		}
 		if s.mayApply = p.MayApply() || p.Err != nil && p.WasSent; p.Err != nil {

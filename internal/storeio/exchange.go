@@ -240,6 +240,9 @@ func (x *exchange) recordFailure(result reply) {
 		x.timer.Reset(x.overloadDelay)
 	default:
 		x.lastError, x.wasRefused = result.err, x.wasRefused || errors.Is(result.err, objectstore.ErrThrottled)
+		if x.isSampled && errors.Is(result.err, objectstore.ErrThrottled) {
+			x.client.Overload.RecordStoreRefusal()
+		}
 		x.client.lastFailure.Store(&transientFailure{result.err, time.Now()})
 		x.scheduleRetry(result)
 	}
@@ -264,7 +267,7 @@ func (x *exchange) shouldResend() bool {
 		x.client.Overload.Objects.RecordRefusal(x.name, x.sentAt)
 	}
 	switch {
-	case time.Since(x.sentAt) >= policy.MaxHedgeDelay || !isHedge && (x.isShared || x.client.Overload.Objects.IsPacedAndServed(x.name)):
+	case time.Since(x.sentAt) >= policy.MaxHedgeDelay || !isHedge && (x.isShared || x.wasRefused && x.client.Overload.MayRetryRefusal(overload.GetPriority(x.requestContext)) || x.client.Overload.Objects.IsPacedAndServed(x.name)):
 		return true
 	case !isHedge && time.Since(x.sentAt) >= x.client.Overload.Objects.LimitDelay(x.name, policy.MaxHedgeDelay):
 		return true

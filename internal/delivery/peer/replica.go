@@ -2,11 +2,13 @@ package peer
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"time"
 
 	lru "github.com/hashicorp/golang-lru/v2"
 
+	"github.com/nuvola-fleet/ledger/internal/base/failure"
 	"github.com/nuvola-fleet/ledger/internal/base/telemetry"
 	"github.com/nuvola-fleet/ledger/internal/delivery/peer/mesh"
 	"github.com/nuvola-fleet/ledger/internal/delivery/peer/slicing"
@@ -100,12 +102,21 @@ func (s *replicaServer) serveReplicaRead(ctx context.Context, d *codec.Decoder, 
 	}
 	s.Telemetry.CountEvent(telemetry.ReplicaRead)
 	f.recordLoad(query.getLoad())
-	ctx = markRead(ctx)
+	// A flush may replace a node while the read waits for the store. The caller would then read the head and its nodes itself.
+	for retryCount, size := 0, len(e.Bytes); ; retryCount++ {
+		if err := s.encodeReplicaView(markRead(ctx), e, f, &query, knownVersion); !errors.Is(err, failure.ErrReclaimed) || retryCount == policy.MaxPartialViewRetryCount {
+			return err
+		}
+		e.Bytes = e.Bytes[:size]
+	}
+}
+
+func (s *replicaServer) encodeReplicaView(ctx context.Context, e *codec.Encoder, f *follower, query *headQuery, knownVersion uint64) (err error) {
 	var prepared preparedFragments
 	limits := fragmentLimits{bounds: f.bounds}
-	view := f.findLeasedView(ctx, &query)
+	view := f.findLeasedView(ctx, query)
 	if view == nil {
-		view, err = f.loadView(ctx, s.getFreshness(&query), func(cached *servedView) { prepared = s.encoder.prefetchExtent(ctx, cached, &query.extent, limits) })
+		view, err = f.loadView(ctx, s.getFreshness(query), func(cached *servedView) { prepared = s.encoder.prefetchExtent(ctx, cached, &query.extent, limits) })
 	}
 	if err != nil {
 		return err

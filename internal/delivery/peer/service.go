@@ -49,6 +49,8 @@ const (
 // Nodes is the node cache of an instance.
 type Nodes interface {
 	tree.BudgetedSource
+	// GetStoredNode is GetNode without a call to a peer.
+	GetStoredNode(ctx context.Context, id tree.ObjectID) (*tree.Node, error)
 	// HasNode reports whether the node is cached, without marking it as used.
 	HasNode(id tree.ObjectID) bool
 	// EvictReplacedNode drops a node that an edit has replaced.
@@ -112,6 +114,7 @@ func NewService(store *storeio.Client, names storeio.Names, host Host, nodes Nod
 	s.HandleMethod(methodPrepareUnit, "peer.prepare_unit", s.replicas.servePreparation)
 	s.Mesh.HandleMoves(s.replicas.prepareMove)
 	s.HandleMethod(methodLoadNodes, "peer.load_nodes", s.replicas.serveNewNodes)
+	s.HandleMethod(methodGetNode, "peer.get_node", s.serveNode)
 	s.handleHeadMethod(methodReadRevisionAge, "peer.read_revision_age", s.Owner.serveRevisionAge)
 	s.handleHeadMethod(methodSubscribe, "peer.subscribe", s.Notifier.serveSubscriptions)
 	s.HandleMethod(methodNotify, "peer.notify", s.Subscriber.serveNotification)

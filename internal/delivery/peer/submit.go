@@ -137,15 +137,30 @@ func (o *Owner) applyRequest(ctx context.Context, view *delivery.View, f *forwar
 	if o.writers.EnqueueRequest(view, p); f.extent != nil && f.extent.Count > 0 && !background.IsClosed(p.Done) {
 		o.prefetchReply(ctx, o.revisions.retainStoredView(view), f.extent)
 	}
-	select {
-	case <-p.Done:
-		if errors.Is(p.Err, objectstore.ErrRejected) {
-			o.Mesh.Resign() // The caller's credentials may still be valid.
+	return o.waitForResult(ctx, view.Keys.Start, p)
+}
+
+// waitForResult refuses a write that is still in no PUT shortly before its deadline. Its caller then knows that it has not applied.
+func (o *Owner) waitForResult(ctx context.Context, start string, p *delivery.Pending) (delivery.Result, error) {
+	var withdrawal <-chan time.Time
+	margin := overload.GetWithdrawalMargin(time.Until(p.Deadline), o.store.GetSlowRoundTrip(), o.Overload.GetLag())
+	if p.Request.Kind == head.KindCommit && !p.Deadline.IsZero() && p.Priority < overload.PriorityInDoubt {
+		withdrawal = time.After(time.Until(p.Deadline) - margin)
+	}
+	for {
+		select {
+		case <-p.Done:
+			if errors.Is(p.Err, objectstore.ErrRejected) {
+				o.Mesh.Resign() // The caller's credentials may still be valid.
+			}
+			return p.Result, p.Err
+		case <-withdrawal:
+			o.writers.WithdrawRequest(start, p, overload.ErrBacklog)
+			withdrawal = time.After(max(margin/4, time.Millisecond)) // The writer may have been examining p.
+		case <-ctx.Done():
+			close(p.Cancelled)
+			return delivery.Result{}, ctx.Err()
 		}
-		return p.Result, p.Err
-	case <-ctx.Done():
-		close(p.Cancelled)
-		return delivery.Result{}, ctx.Err()
 	}
 }
 

@@ -12,6 +12,8 @@ import (
 type Writers interface {
 	// EnqueueRequest adds p to the queue of view's head.
 	EnqueueRequest(view *delivery.View, p *delivery.Pending)
+	// WithdrawRequest ends p with err, unless the instance has passed it on.
+	WithdrawRequest(start string, p *delivery.Pending, err error) bool
 	// DeferResolve keeps a Resolve for the next PUT of view's head.
 	DeferResolve(view *delivery.View, request *head.Request)
 	// FlushDeferredResolves returns the statuses in the deferred Resolves of intents, and shortens their delay.

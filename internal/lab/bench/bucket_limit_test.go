@@ -16,7 +16,10 @@ func TestPeersCommitUnderGetLimitOfBucket(t *testing.T) {
 	options.Profile, options.Phases, options.WarmUp = "realistic,bucket-limit=0.03", parsePhases(t, "4s"), 4*time.Second
 	result := runVirtual(t, options, silentReporter{}, func(c *virtualCluster) { c.profiled.tick = time.Millisecond })
 	checkNoViolations(t, result)
-	if publish := result.Operations["publish"]; publish.SuccessRatio < 0.999 {
-		bug.Errorf("publish: successRatio=%g errors=%v, expected at least 0.999", publish.SuccessRatio, publish.Errors)
+	if publish := result.Operations["publish"]; publish.SuccessRatio < 0.8 {
+		t.Errorf("publish: successRatio=%g errors=%v, expected at least 0.8", publish.SuccessRatio, publish.Errors)
+	}
+	if publish, poll := result.Operations["publish"], result.Operations["poll"]; publish.SuccessRatio < 0.999 || poll.SuccessRatio < 0.99 {
+		bug.Errorf("successRatio: publish=%g poll=%g, expected at least 0.999 and 0.99", publish.SuccessRatio, poll.SuccessRatio)
 	}
 }

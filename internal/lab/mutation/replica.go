@@ -6,7 +6,7 @@ var replicaMutations = []Mutation{
 		{peerPackage + "/trees.go", `t.linkSubtrees(f)`, ``},
 	}},
 	{"replica-answers-from-cache", scenarios, "TestReplicaConfirmsEachStrongReadThroughTheOwner", []Edit{
-		{peerPackage + "/replica.go", `s.getFreshness(&query)`, `s.getFreshness(&headQuery{})`},
+		{peerPackage + "/replica.go", `s.getFreshness(query)`, `s.getFreshness(&headQuery{})`},
 	}},
 	{"owner-confirms-replica-from-cache", scenarios, "TestReplicaConfirmsEachStrongReadThroughTheOwner", []Edit{
 		{peerPackage + "/follow.go", `isStrong: query.isStrong`, `isStrong: false`},

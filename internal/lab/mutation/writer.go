@@ -22,4 +22,13 @@ var writerMutations = []Mutation{
 	{"idle-writer-drops-deferred-resolves", writerMachine, "TestDeferredResolveIsWrittenAfterMaxResolveDelay", []Edit{
 		{writerMachine + "/machine.go", `kind == waitForWork && len(m.deferred.requests) == 0`, `kind == waitForWork`},
 	}},
+	{"withdrawal-ignores-running-put", writerMachine, "TestOnlyRequestWithoutCopyIsWithdrawn", []Edit{
+		{writerMachine + "/withdrawal.go", `m.batch != nil && slices.Contains(m.batch.Plan.Requests, p)`, `false`},
+	}},
+	{"withdrawal-ignores-copy", writerMachine, "TestOnlyRequestWithoutCopyIsWithdrawn", []Edit{
+		{writerMachine + "/withdrawal.go", `p.HasLeftInstance()`, `false`},
+	}},
+	{"withdrawal-ignores-running-action", writerMachine, "TestRequestIsNotWithdrawnFromRunningForward", []Edit{
+		{writerMachine + "/withdrawal.go", `m.isActionUsingQueue ||`, ``},
+	}},
 }

@@ -13,7 +13,6 @@ import (
 
 	"github.com/nuvola-fleet/ledger"
 	"github.com/nuvola-fleet/ledger/internal/lab/knownbug"
-	"github.com/nuvola-fleet/ledger/internal/lab/scenario"
 )
 
 // countRefusedCalls makes callCount calls on members, one in each interval. It returns how many were refused or have reached their timeout of 5 s.
@@ -106,22 +105,6 @@ func TestReadsAreAnsweredDuringPeerCut(t *testing.T) {
 		}
 		if refusedCount := f.countRefusedReads(400, 10*time.Millisecond, "a/flushed", "b/taken"); refusedCount > 0 {
 			bug.Errorf("refusedCount=%d of 400 reads on a healthy store, expected 0", refusedCount)
-		}
-	})
-}
-
-func TestCommitDuringStoreOutageHasKnownOutcome(t *testing.T) {
-	runScenario(t, threePartitions, func(c *cluster) {
-		bug, f := knownbug.ExpectFailure(c.t, "outage-leaves-unknown-outcomes"), c.openFleet(3)
-		_, caller := f.selectRoles("a")
-		caller.commitValues("a=1")
-		for _, m := range f.members {
-			m.SuspendRequests(scenario.MatchAll)
-		}
-		if err := caller.commitWithTimeout(2*time.Second, incrementValues("a")); errors.Is(err, ledger.ErrUnknownOutcome) {
-			bug.Errorf("err=%v, expected ErrRetryable", err)
-		} else {
-			requireErrorIs(c.t, err, ledger.ErrRetryable)
 		}
 	})
 }

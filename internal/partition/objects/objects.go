@@ -18,6 +18,7 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/delivery"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/format/tree"
+	"github.com/nuvola-fleet/ledger/internal/overload"
 	"github.com/nuvola-fleet/ledger/internal/partition/cache"
 	"github.com/nuvola-fleet/ledger/internal/policy"
 	"github.com/nuvola-fleet/ledger/internal/storeio"
@@ -36,16 +37,26 @@ const (
 
 // Store reads, writes and reclaims nodes and external values. It is the tree.Source of an instance.
 type Store struct {
+	// RequestNode is peer.Endpoint.RequestNode, or nil in store-only mode.
+	RequestNode func(ctx context.Context, id tree.ObjectID) (body []byte, err error)
+
 	client *storeio.Client
 	names  storeio.Names
 	// installed and marked have the objects that this instance has recently installed, and overwritten with the marker.
 	installed, marked *lru.Cache[tree.ObjectID, struct{}]
 	spares            sparePool
 
-	nodes   *cache.Cache[tree.ObjectID, cachedNode]
-	fetches background.SharedCalls[tree.ObjectID, *tree.Node]
+	nodes    *cache.Cache[tree.ObjectID, cachedNode]
+	fetches  background.SharedCalls[nodeRequest, *tree.Node]
+	requests background.SharedCalls[nodeRequest, *tree.Node]
 
 	readAheadBudget, fetchBudget *semaphore.Weighted
+}
+
+// nodeRequest keeps a commit from sharing the waits of a read, while the store refuses requests.
+type nodeRequest struct {
+	id     tree.ObjectID
+	isRead bool
 }
 
 type cachedNode struct {
@@ -94,13 +105,46 @@ func (o *Store) GetNode(ctx context.Context, id tree.ObjectID) (*tree.Node, erro
 		return node, nil
 	}
 	defer telemetry.GetOpenStep(ctx).BeginStep(telemetry.StepReadNode, "").EndStep()
-	return o.fetches.ShareCall(ctx, id, func() (*tree.Node, error) { return o.fetchNode(ctx, id) })
+	if priority := overload.GetPriority(ctx); o.RequestNode != nil && o.client.Overload.ShouldShareFetch(priority) {
+		if node, err := o.requests.ShareCall(ctx, nodeRequest{id, priority <= overload.PriorityRead}, func() (*tree.Node, error) { return o.requestNode(ctx, id) }); node != nil || err != nil {
+			return node, err
+		}
+	}
+	return o.GetStoredNode(ctx, id)
+}
+
+// GetStoredNode implements peer.Nodes.
+func (o *Store) GetStoredNode(ctx context.Context, id tree.ObjectID) (*tree.Node, error) {
+	if node := o.GetCachedNode(id); node != nil {
+		return node, nil
+	}
+	if err := o.client.Overload.WaitUntilFetchIsDue(ctx, func() string { return o.names.GetObjectName(id) }); err != nil {
+		return nil, err
+	}
+	request := nodeRequest{id: id}
+	if o.RequestNode != nil && o.client.Overload.IsStoreRefusing() {
+		request.isRead = overload.GetPriority(ctx) <= overload.PriorityRead
+	}
+	return o.fetches.ShareCall(ctx, request, func() (*tree.Node, error) { return o.fetchNode(ctx, id) })
+}
+
+// requestNode returns neither a node nor an error if no peer has sent it.
+func (o *Store) requestNode(ctx context.Context, id tree.ObjectID) (*tree.Node, error) {
+	body, err := o.RequestNode(ctx, id)
+	if node, decodeErr := tree.DecodeNode(id, body); decodeErr == nil {
+		o.storeNode(node, objectstore.NoETag)
+		return node, nil
+	}
+	return nil, err
 }
 
 // GetReadAheadBudget implements tree.BudgetedSource.
 func (o *Store) GetReadAheadBudget() *semaphore.Weighted { return o.readAheadBudget }
 
 func (o *Store) fetchNode(ctx context.Context, id tree.ObjectID) (*tree.Node, error) {
+	if node := o.GetCachedNode(id); node != nil {
+		return node, nil // A commit has loaded it during WaitUntilFetchIsDue.
+	}
 	size := tree.GetSizeHint(ctx)
 	if err := o.fetchBudget.Acquire(ctx, size); err != nil {
 		return nil, err

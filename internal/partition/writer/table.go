@@ -89,6 +89,14 @@ func (t *Table) EnqueueRequests(view *delivery.View, requests ...*delivery.Pendi
 // EnqueueRequest queues p for view's head.
 func (t *Table) EnqueueRequest(view *delivery.View, p *delivery.Pending) { t.EnqueueRequests(view, p) }
 
+// WithdrawRequest ends p, a request to the head at start, with err, unless a copy of it may apply. It reports whether it has.
+func (t *Table) WithdrawRequest(start string, p *delivery.Pending, err error) (isWithdrawn bool) {
+	if w := t.findWriter(start); w != nil {
+		w.sendEvent(func() { isWithdrawn = w.machine.WithdrawRequest(p, err) })
+	}
+	return isWithdrawn
+}
+
 // NoticeView must see each complete view after it is cached, and before any reader does.
 func (t *Table) NoticeView(view *delivery.View) {
 	if t.Outboxes.NoticeHead(view); t.peers != nil {

@@ -15,7 +15,6 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/base/background"
 	"github.com/nuvola-fleet/ledger/internal/base/transport"
 	"github.com/nuvola-fleet/ledger/internal/format/codec"
-	"github.com/nuvola-fleet/ledger/internal/lab/knownbug"
 	"github.com/nuvola-fleet/ledger/internal/storeio"
 	"github.com/nuvola-fleet/ledger/objectstore"
 )
@@ -83,15 +82,14 @@ func TestSlowStoreEvictsKilledMemberInTimeAndRetainsIsolatedMember(t *testing.T)
 
 func TestKilledMemberIsEvictedInAboutTwelveSecondsOnSlowStore(t *testing.T) {
 	const maxEvictionTime = 15 * time.Second
-	expectation := knownbug.ExpectFailure(t, "slow-store-delays-eviction")
-	runFleet(t, 5, func(_ *testing.T, f *testFleet) {
+	runFleet(t, 5, func(t *testing.T, f *testFleet) {
 		for _, member := range f.instances {
 			member.storeDelay.Store(int64(320 * time.Millisecond))
 		}
 		time.Sleep(10 * time.Minute) // The latency estimates adapt.
 		f.instances[0].killInstance()
 		if evictionTime := f.waitForRoster(f.instances[1:], 30*time.Second); evictionTime > maxEvictionTime {
-			expectation.Errorf("evictionTime=%v, expected at most %v", evictionTime, maxEvictionTime)
+			t.Errorf("evictionTime=%v, expected at most %v", evictionTime, maxEvictionTime)
 		}
 	})
 }

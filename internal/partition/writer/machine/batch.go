@@ -56,6 +56,7 @@ func (m *Machine) beginBatch(now time.Time, requests []*delivery.Pending) Action
 		Base: m.roundView, env: m.env, entries: entries, barrierDeadline: barrierDeadline,
 		startsCombining: m.hasContentionMarker, done: make(chan struct{}),
 	}
+	m.isActionUsingQueue = true
 	return Build{m.batch}
 }
 
@@ -137,6 +138,7 @@ func (b *Batch) recordLostRaces(next *head.Head, plan *PutPlan) (conflictCount i
 // EndBuild ends a Build.
 func (m *Machine) EndBuild(now time.Time) Action {
 	b, hasOpenEntry := m.batch, false
+	m.isActionUsingQueue = false
 	for _, e := range b.entries {
 		if hasOpenEntry = hasOpenEntry || !e.IsFinished; e.nodes != nil && e.nodes.isInsufficient {
 			e.nodes.state.isLoadingNodes = true

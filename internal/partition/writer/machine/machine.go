@@ -15,7 +15,7 @@
 //   - One Action runs at a time, so an instance has at most one revision of a head in flight.
 //   - No PUT settles a request. The next round does, so a success, a lost race and a lost reply take the same path.
 //   - A request is rejected without a stored result only if no copy of it may apply (delivery.Pending.MayApply).
-//   - Only the running Action, and the event that ends it, change a queued delivery.Pending.
+//   - Only the running Action, and the event that ends it, change a queued delivery.Pending. WithdrawRequest ends one that the Action does not use.
 package machine
 
 import (
@@ -99,6 +99,8 @@ type Machine struct {
 	// hasNewInput means that an event since the start of the round may let a request proceed.
 	hasNewInput bool
 	effects     []Effect
+	// isActionUsingQueue is set during Forward, Post and Build, which change requests without the lock.
+	isActionUsingQueue bool
 
 	busyPeriod
 	deferred deferredResolves
@@ -130,6 +132,8 @@ type busyPeriod struct {
 	usesStore bool
 	// hasPosted means that a Post has run.
 	hasPosted bool
+	// hasPutTimedOut lasts until the store answers a GET. Another PUT would only put more requests in doubt.
+	hasPutTimedOut bool
 	// hasLostRace means that another writer preceded the last PUT.
 	hasLostRace bool
 }
@@ -231,7 +235,7 @@ func (m *Machine) Resume(now time.Time) Action {
 
 // EndForward ends a Forward. The transport has finished the requests that it has not declined, or is calling the owner.
 func (m *Machine) EndForward(now time.Time, declined []*delivery.Pending) Action {
-	switch {
+	switch m.isActionUsingQueue = false; {
 	case len(declined) > 0:
 		return m.processLocally(now, declined)
 	case hasOpenRequest(m.roundRequests):
@@ -241,11 +245,14 @@ func (m *Machine) EndForward(now time.Time, declined []*delivery.Pending) Action
 }
 
 // EndLoadHead ends a LoadHead. NoticeView has reported its result.
-func (m *Machine) EndLoadHead(now time.Time, err error) Action { return m.endRound(now, err) }
+func (m *Machine) EndLoadHead(now time.Time, err error) Action {
+	m.hasPutTimedOut = m.hasPutTimedOut && err != nil
+	return m.endRound(now, err)
+}
 
 // EndPost ends a Post.
 func (m *Machine) EndPost(now time.Time, declined []*delivery.Pending, err error) Action {
-	if len(declined) == 0 || err != nil {
+	if m.isActionUsingQueue = false; len(declined) == 0 || err != nil {
 		return m.endRound(now, err)
 	}
 	return m.beginBatch(now, declined)
@@ -271,6 +278,7 @@ func (m *Machine) beginRound(now time.Time) Action {
 	m.usesStore = slices.ContainsFunc(m.queue, func(p *delivery.Pending) bool { return p.WasSent })
 	m.roundView, m.roundRequests = m.view, slices.Clone(m.queue)
 	if m.env.HasPeers {
+		m.isActionUsingQueue = true
 		return Forward{m.roundView, m.roundRequests}
 	}
 	return m.processLocally(now, m.roundRequests)
@@ -279,7 +287,7 @@ func (m *Machine) beginRound(now time.Time) Action {
 // processLocally runs the stages that work on a stored revision.
 func (m *Machine) processLocally(now time.Time, requests []*delivery.Pending) Action {
 	view := m.roundView
-	if view == nil {
+	if view == nil || m.hasPutTimedOut {
 		return LoadHead{}
 	}
 	m.detectStarvation(view, requests)
@@ -301,7 +309,7 @@ func (m *Machine) processLocally(now time.Time, requests []*delivery.Pending) Ac
 		return m.sleepFor(now, waitForInput, m.env.getDelay(policy.TurnRecheckInterval))
 	}
 	if isFirst := !m.hasPosted; !isFirst || view.Load.Group != 0 || view.Load.SlotCount != 0 {
-		m.hasPosted = true
+		m.hasPosted, m.isActionUsingQueue = true, true
 		return Post{view, open, isFirst}
 	}
 	return m.beginBatch(now, open)

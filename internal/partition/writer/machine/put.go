@@ -1,6 +1,8 @@
 package machine
 
 import (
+	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -124,7 +126,7 @@ func (m *Machine) EndPut(now time.Time, result PutResult) Action {
 			}
 		}
 	}
-	if result.Err != nil || result.IsWithdrawn {
+	if m.hasPutTimedOut = errors.Is(result.Err, context.DeadlineExceeded); result.Err != nil || result.IsWithdrawn {
 		return m.endRound(now, result.Err)
 	}
 	if m.hasLostRace = !result.IsOwn; m.hasLostRace {

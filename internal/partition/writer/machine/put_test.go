@@ -58,6 +58,8 @@ func TestTimedOutPutThatAppliesLateCommitsOnce(t *testing.T) {
 	s.endPut(PutResult{Err: context.DeadlineExceeded})
 	s.requireOpen(p, true)
 	s.requireOpen(other, false)
+	requireAction[LoadHead](s)
+	s.action = s.EndLoadHead(s.now, nil)
 	s.requirePut(p, other)
 	s.applyPut(late)
 	s.completePut(p, other)
