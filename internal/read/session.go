@@ -64,6 +64,8 @@ type Session struct {
 
 	// loads has the requests for partial views that are in progress, by start key.
 	loads background.SharedCalls[string, *pin]
+	// isSingleKey means that the session reads one key, and so has no loads to share.
+	isSingleKey bool
 	// needsWholeHeads is set once partial views keep expiring. Parallel reads share a pin, so each new one would serve only one of them.
 	needsWholeHeads atomic.Bool
 
@@ -184,6 +186,9 @@ func (s *Session) getPin(ctx context.Context, extent head.Extent) (*pin, error) 
 
 // loadSharedPin is loadPin for parallel reads, which would each load an extent of one head.
 func (s *Session) loadSharedPin(ctx context.Context, extent head.Extent, freshness partition.Freshness) (*pin, error) {
+	if s.isSingleKey {
+		return s.loadPin(ctx, extent, freshness)
+	}
 	load := func() (*pin, error) { return s.loadPin(ctx, extent, freshness) }
 	start, err := s.reader.Partitions.Directory.FindStart(ctx, partition.GetFirstPosition(extent))
 	if err == nil {
@@ -372,28 +377,36 @@ func (s *Session) getStatus(ctx context.Context, p *pin, in *head.Intent) (statu
 // GetEntries returns the committed version of each key, reading in parallel.
 func (s *Session) GetEntries(ctx context.Context, keys ...string) ([]tree.Entry, error) {
 	entries, batches := make([]tree.Entry, len(keys)), s.reader.groupKeys(ctx, keys)
-	err := background.RunParallel(ctx, len(keys), func(ctx context.Context, index int) error {
-		key := keys[index]
-		if s.snapshot == nil && !s.reader.Overload.IsFallingBack() {
-			// Fetch the nodes beside the head, unless the fallback budget may refuse that.
-			if view := s.reader.Partitions.FindCachedHead(ctx, key); view != nil && view.Sequence < s.getFreshness().Sequence &&
-				time.Since(view.RequestedAt).Seconds()*view.Load.GetRate() < policy.MaxMissedWriteCount {
-				s.reader.Partitions.Prefetcher.PrefetchVersion(ctx, view, key)
-			}
-		}
-		err := s.usePin(ctx, head.Extent{Keys: keyrange.ForKey(key), Count: 1, BatchKeys: batches[key]}, func(p *pin) (err error) {
-			entries[index], err = s.readKey(ctx, p, key)
-			return err
-		})
-		if err != nil {
-			return err
-		}
-		return s.reader.loadValues(ctx, entries[index:index+1])
+	err := background.RunParallel(ctx, len(keys), func(ctx context.Context, index int) (err error) {
+		entries[index], err = s.getEntry(ctx, keys[index], batches[keys[index]])
+		return err
 	})
 	if err != nil {
 		return nil, s.recordFailure(err)
 	}
 	return entries, nil
+}
+
+// getEntry reads key. The request for it asks for batchKeys too.
+func (s *Session) getEntry(ctx context.Context, key string, batchKeys head.KeyList) (entry tree.Entry, err error) {
+	if s.snapshot == nil && !s.reader.Overload.IsFallingBack() {
+		// Fetch the nodes beside the head, unless the fallback budget may refuse that.
+		if view := s.reader.Partitions.FindCachedHead(ctx, key); view != nil && view.Sequence < s.getFreshness().Sequence &&
+			time.Since(view.RequestedAt).Seconds()*view.Load.GetRate() < policy.MaxMissedWriteCount {
+			s.reader.Partitions.Prefetcher.PrefetchVersion(ctx, view, key)
+		}
+	}
+	keys := keyrange.ForKey(key)
+	err = s.usePin(ctx, head.Extent{Keys: keys, Count: 1, BatchKeys: batchKeys}, func(p *pin) (err error) {
+		entry, err = s.readKey(ctx, p, keys)
+		return err
+	})
+	if err != nil {
+		return entry, err
+	}
+	entries := []tree.Entry{entry}
+	err = s.reader.loadValues(ctx, entries)
+	return entries[0], err
 }
 
 // groupKeys returns, for each of keys, up to policy.MaxPartialViewCount of them that one owner can answer together.
@@ -437,8 +450,8 @@ func (s *Session) getFreshness() partition.Freshness {
 	return s.freshness
 }
 
-func (s *Session) readKey(ctx context.Context, p *pin, key string) (tree.Entry, error) {
-	keys := keyrange.ForKey(key)
+func (s *Session) readKey(ctx context.Context, p *pin, keys keyrange.Range) (tree.Entry, error) {
+	key := keys.Start
 	if len(selectIntents(p.view, keys)) > 0 {
 		s.reader.Partitions.Prefetcher.PrefetchVersion(ctx, p.view, key)
 	}
@@ -517,6 +530,13 @@ func (r Reader) loadValuesOrStubs(ctx context.Context, entries []tree.Entry) err
 			external = append(external, &entries[index])
 		}
 	}
+	if len(external) == 0 {
+		return nil
+	}
+	return r.loadExternalValues(ctx, external)
+}
+
+func (r Reader) loadExternalValues(ctx context.Context, external []*tree.Entry) error {
 	return background.RunParallel(ctx, len(external), func(ctx context.Context, index int) (err error) {
 		entry := external[index]
 		entry.Value, err = r.Partitions.Objects.GetValue(ctx, entry)

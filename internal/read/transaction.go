@@ -119,9 +119,10 @@ func (r Reader) GetEntry(ctx context.Context, key string, options Options) (tree
 	if options.AsOf == nil {
 		s.freshness = r.getFreshness(options)
 	}
-	entries, err := s.GetEntries(ctx, key)
+	s.isSingleKey = true
+	entry, err := s.getEntry(ctx, key, "")
 	if err != nil {
-		return tree.Entry{}, err
+		return tree.Entry{}, s.recordFailure(err)
 	}
-	return entries[0], nil
+	return entry, nil
 }

@@ -112,13 +112,19 @@ func (c *Cache[K, V]) UpdateValue(key K, update func(previous V, found bool) (ne
 
 func (c *Cache[K, V]) setValueLocked(key K, value V) {
 	target := c.recent
-	if c.recent.Remove(key); c.frequent.Remove(key) || c.evicted.Remove(key) {
-		target = c.frequent
+	stored, found := target.Get(key)
+	if !found {
+		if stored, found = c.frequent.Get(key); found || c.evicted.Remove(key) {
+			target = c.frequent
+		}
+	}
+	if !found {
+		stored = new(item[V])
+		target.Add(key, stored)
 	}
 	c.useCount++
-	added := &item[V]{value, value.GetMemorySize(), c.useCount}
-	target.Add(key, added)
-	target.size += added.size
+	size := value.GetMemorySize()
+	target.size, *stored = target.size+size-stored.size, item[V]{value, size, c.useCount}
 	c.evictValuesLocked()
 }
 
