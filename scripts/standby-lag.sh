@@ -3,11 +3,12 @@
 # Usage: scripts/standby-lag.sh PRIMARY_STORE_URL STANDBY_STORE_URL [BENCH_FLAG...]
 # Both URLs are those of "ledger store cluster". These environment variables are optional:
 #   DURATION        the measured window
+#   DATASET         the name of a dataset and its standby, to reuse them
 #   RUNS            "without", "with" or both
 #   ERASURE_PAUSE   erase indexed records in both runs and until the promotion, with this many seconds between two
 #   COMPARE         set it to 0 to skip the final comparison of the databases
 set -euo pipefail
-primary_store=$1 standby_store=$2 dataset=standby-$RANDOM runs=${RUNS:-without with}
+primary_store=$1 standby_store=$2 dataset=${DATASET:-standby-$RANDOM} runs=${RUNS:-without with}
 shift 2
 primary_url=${primary_store/\?//bench/data/$dataset?} standby_url=${standby_store/\?//$dataset?}
 samples=$(mktemp) erasures=$(mktemp)
