@@ -3,7 +3,6 @@ package tree
 import (
 	"context"
 	"slices"
-	"strings"
 
 	"github.com/nuvola-fleet/ledger/internal/base/failure"
 	"github.com/nuvola-fleet/ledger/internal/format/codec"
@@ -44,26 +43,17 @@ func SummarizeTree(section Section, buffer []Entry, root Root) Summary {
 	return summarizeNode(&Node{Section: section, Entries: buffer, Children: root})
 }
 
-// ReadFragment returns the beginning of a scan of root and of the buffer above it. It reads
-// no subtree for which isExcluded is true. That must hold for the subtree's children too.
+// ReadFragment returns the beginning of a scan of root and of the buffer above it. Only a point read
+// leaves a pointer, and it reads no subtree for which isExcluded is true.
 func ReadFragment(ctx context.Context, source Source, buffer []Entry, root Root, options ScanOptions, isExcluded func(*Pointer) bool) (*Fragment, error) {
 	f := &Fragment{Keys: options.Keys}
 	buffer = SelectEntries(buffer, options.Keys)
 	if options.IsPointRead() {
 		return f, f.readNewestEntry(ctx, source, buffer, root, isExcluded)
 	}
-	s := newScanner(ctx, source, buffer, root, options, func(pointer *Pointer) bool {
-		if !isExcluded(pointer) {
-			return false
-		}
-		f.Pointers = append(f.Pointers, *pointer)
-		return true
-	})
-	err := f.readLayers(s)
-	s.Close()
-	slices.SortFunc(f.Pointers, func(first, second Pointer) int { return strings.Compare(first.Keys.Start, second.Keys.Start) })
-	f.Pointers = removeFilters(selectPointers(f.Pointers, f.Keys))
-	return f, err
+	s := newScanner(ctx, source, buffer, root, options)
+	defer s.Close()
+	return f, f.readLayers(s)
 }
 
 // IsPointRead reports whether a Fragment for o ends at the newest entry of a single key.

@@ -54,11 +54,9 @@ type segment struct {
 type Scanner struct {
 	source  Source
 	options ScanOptions
-	// skipSubtree, if set, is called under the mutex, at most once for a subtree for which it is true.
-	skipSubtree func(*Pointer) bool
-	ctx         context.Context
-	cancel      context.CancelFunc
-	fetches     sync.WaitGroup
+	ctx     context.Context
+	cancel  context.CancelFunc
+	fetches sync.WaitGroup
 	// current holds the rest of the layers that GetNextEntry is merging.
 	current [][]Entry
 
@@ -73,12 +71,12 @@ type Scanner struct {
 
 // NewScanner starts the first fetches and returns without waiting for them.
 func NewScanner(ctx context.Context, source Source, root Root, options ScanOptions) *Scanner {
-	return newScanner(ctx, source, nil, root, options, nil)
+	return newScanner(ctx, source, nil, root, options)
 }
 
 // newScanner is NewScanner with the sorted entries in options.Keys that are above root.
-func newScanner(ctx context.Context, source Source, buffer []Entry, root Root, options ScanOptions, skipSubtree func(*Pointer) bool) *Scanner {
-	s := &Scanner{source: source, options: options, skipSubtree: skipSubtree, targetCount: options.ExpectedCount}
+func newScanner(ctx context.Context, source Source, buffer []Entry, root Root, options ScanOptions) *Scanner {
+	s := &Scanner{source: source, options: options, targetCount: options.ExpectedCount}
 	s.ctx, s.cancel = context.WithCancel(ctx)
 	if options.ExpectedCount <= 0 {
 		s.targetCount = math.MaxInt
@@ -275,7 +273,7 @@ func (s *Scanner) isolateUnit(current *segment) {
 	reverse := s.options.Reverse
 	for len(current.pointers) > 0 {
 		first, rest := splitList(current.pointers, 1, reverse)
-		if !s.options.Window.selectsSubtree(first[0].Summary) || s.skipSubtree != nil && s.skipSubtree(&first[0]) {
+		if !s.options.Window.selectsSubtree(first[0].Summary) {
 			current.pointers = rest
 			continue
 		}
