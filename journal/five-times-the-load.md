@@ -11,3 +11,38 @@ One machine of 32 cores holds about a fifth of the full load, and its instances 
    It also gives the CPU time of clients and storage nodes, which sizes the next run.
 2. What fails first with 1,200 members and the whole rate? [The earlier runs](peer-full-load.md#wrong-guesses-of-these-runs) showed that a tenth is no evidence for that:
    an instance meets ten times the heads and the peers.
+
+All runs use `--peers --api table --load-factor 2.5 --instance-memory 420`, the smallest dataset (722 records per org) and virtual machines on shared hosts,
+whose network runs through tunnels on their own cores. Each row is one run. Times are in ms.
+
+## A tenth, at `37b9aba6`
+
+| Clients; storage nodes | Stolen CPU time: median, worst | Leases | `publish` p50 / p99 / p99.9 | Answered | `poll` p50 / p99 | CPU per operation, µs |
+| --- | --- | --- | --- | --- | --- | --- |
+| 20 of 8 cores; 6 of 4 | About 30%, 66% | No | 196 / failed | 97.9% | 153 / 550 | 901 |
+| The same | Not computed | Yes | 225 / 610 / 919 | 100% | 14 / 431 | 868 |
+| 40 of 4 cores; 8 of 4 | 1%, 23% | No | 157 / 257 / 317 | 100% | 79 / 134 | 898 |
+| The same | 2%, 18% | Yes | 165 / 291 / 431 | 100% | 4 / 75 | 890 |
+
+No run had a violation. The answer to the first question is yes, where the hosts give the machines their cores. Two clusters do not show whether the size of the machines or chance caused the stolen time.
+
+- The store sent 537 MB/s, 103 KB per GET. Polls for a PUT's result downloaded the whole head, and each replica downloaded a tree's root after each flush.
+- Leases saved no CPU time. The calls that read other members' clocks were 13% of the operations, and would have grown with the square of the members.
+
+## The whole load, at `108bf59b`
+
+400 clients and 72 storage nodes of 4 cores, without leases, after 70 s of warm-up. The median client was 57% busy and lost 3% of its CPU time. Eleven lost 28 to 70%.
+
+| Phase | `publish` p50 / p99 | Answered: all; busiest org | `poll` p50 / p99 | CPU per operation, µs | MiB | $ per million commits; reads |
+| --- | --- | --- | --- | --- | --- | --- |
+| 50 s of five times the load | 193 / 855 | 99.62%; 96.6% | 93 / 489 | 958 | 413 | 2.39; 0.05 |
+| 25 s of half of that | 163 / 374 | 99.98% | 82 / 220 | 1,253 | 413 | 3.56; 0.06 |
+
+**The final check did not finish**, so this run does not show that the answers were right. I gave it 40 s, and 400 machines exchange 160,000 objects.
+
+| Evidence | Probable cause |
+| --- | --- |
+| Two heads account for most of the commit time of the slowest publishes, on about seven members in turn. Some of those were on machines with stolen time | Placement does not keep heads off slow machines |
+| Five machines account for two fifths of the slowest publishes' time, and admission refused 1,836 calls per second | An instance with stolen time fails its own calls |
+| 35 merges in 50 s of steady load | The layout had not settled after the ramp |
+| The store sent 4.2 GB/s | The downloads above, which were not fixed yet |
