@@ -59,7 +59,7 @@ func (c *Conditions) AdvanceWindow(h *head.Head) (head.Window, uint64) {
 	credit := min(window.Credit, c.getMaxCredit(), time.Duration(min(h.Revision, math.MaxUint16))*c.SlowRoundTrip)
 	if len(window.Separators) > 0 {
 		credit = window.Credit
-	} else if maxCredit := settings.LayoutWindow / 4; credit > maxCredit && c.HasOwners && (c.refusesLargeWrites(h) || getMeanDemand(h, c.listTransactions(h)) > bulkDemand) {
+	} else if maxCredit := settings.LayoutWindow / 4; credit > maxCredit && c.HasOwners && c.delaysOtherTenants(h, rate) {
 		credit = maxCredit
 	}
 	if next.Generation = window.Generation; credit-spent >= head.CreditUnit {
@@ -76,6 +76,12 @@ func (c *Conditions) AdvanceWindow(h *head.Head) (head.Window, uint64) {
 	return next, uint64(max(c.GetPeakDemand(h), rate))
 }
 
+// delaysOtherTenants reports whether large transactions or one tenant dominate h.
+func (c *Conditions) delaysOtherTenants(h *head.Head, rate float64) bool {
+	transactions := c.listTransactions(h)
+	return c.refusesLargeWrites(h) || getMeanDemand(h, transactions) > bulkDemand || len(c.encloseHeavyTenant(h, transactions, rate)) > 0
+}
+
 // CountOwnedHeads returns the count of heads into which owners split a range that takes rate requests per second.
 func CountOwnedHeads(rate float64, settings *config.Config) int {
 	return max(int(rate/settings.TargetDemand/pieceRatio), 1)
@@ -89,15 +95,19 @@ func roundDemand(demand float64, revision uint64) uint64 {
 
 // decideSplit sets the separators of next, and the credit that delays the following step. Without credit, the split is due.
 func (c *Conditions) decideSplit(next *head.Window, s splitter) {
+	bounds := c.encloseHeavyTenant(s.head, s.transactions, s.rate)
 	if proposed := s.head.Load.Separators; len(proposed) > 0 && s.head.Load.Credit > 0 {
-		next.Separators = s.confirmSeparators(proposed)
+		if next.Separators = s.confirmSeparators(proposed); len(bounds) > 0 {
+			next.Separators = s.addTenantBounds(next.Separators, bounds)
+			return
+		}
 		if count := len(next.Separators); count == len(proposed) || count > 0 && !s.mayHaveMoved(proposed) {
 			next.Separators = s.separateUnwrittenIndexes(next.Separators)
 			return
 		}
 		next.Generation++
 	} else {
-		next.Separators = s.proposeSeparators()
+		next.Separators = s.addTenantBounds(s.proposeSeparators(), bounds)
 	}
 	// The delay grows until it exceeds the time by which ascending keys arrive out of order.
 	windowCount := 2.0

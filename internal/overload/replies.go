@@ -10,13 +10,27 @@ const (
 	largeReplyBudget  = 16 << 20
 )
 
-// reservedSizeKey is the context key of an *int64, the bytes of largeReplyBudget that a handler has.
-type reservedSizeKey struct{}
+// reservation is what a handler has of largeReplyBudget, and what it has returned of MaxHandlerMemory.
+type reservation struct{ replySize, returnedSize int64 }
 
-// TrackReply returns the context for the handler of a peer's call, and the function that ends its ReserveReply.
+type reservationKey struct{}
+
+// TrackReply returns the context for the handler of a peer's call, and the function that ends its ReserveReply and ReturnHandler.
 func (s *State) TrackReply(ctx context.Context) (_ context.Context, release func()) {
-	reservedSize := new(int64)
-	return context.WithValue(ctx, reservedSizeKey{}, reservedSize), func() { s.replyMemory.Add(-*reservedSize) }
+	r := new(reservation)
+	return context.WithValue(ctx, reservationKey{}, r), func() {
+		s.replyMemory.Add(-r.replySize)
+		s.handlerMemory.Add(r.returnedSize)
+	}
+}
+
+// ReturnHandler keeps only the request of the handler with ctx in MaxHandlerMemory. It is for a write in the
+// queue of a head, which has a bound of its own. Writes that wait for a PUT or a flush would otherwise starve the reads.
+func (s *State) ReturnHandler(ctx context.Context) {
+	if r, isTracked := ctx.Value(reservationKey{}).(*reservation); isTracked && r.returnedSize == 0 {
+		r.returnedSize = handlerSize
+		s.handlerMemory.Add(-handlerSize)
+	}
 }
 
 // ReserveReply returns ErrShed unless the handler with ctx may encode size bytes of entries. A context without TrackReply always may.
@@ -24,7 +38,7 @@ func (s *State) ReserveReply(ctx context.Context, size int) error {
 	if size <= MaxSmallReplySize {
 		return nil
 	}
-	reservedSize, isTracked := ctx.Value(reservedSizeKey{}).(*int64)
+	r, isTracked := ctx.Value(reservationKey{}).(*reservation)
 	if !isTracked {
 		return nil
 	}
@@ -33,6 +47,6 @@ func (s *State) ReserveReply(ctx context.Context, size int) error {
 		s.replyMemory.Add(-weight)
 		return ErrShed
 	}
-	*reservedSize += weight
+	r.replySize += weight
 	return nil
 }

@@ -3,10 +3,12 @@ package partition
 import (
 	"context"
 	"errors"
+	"slices"
 
 	"github.com/nuvola-fleet/ledger/internal/base/background"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
+	"github.com/nuvola-fleet/ledger/internal/format/tree"
 	"github.com/nuvola-fleet/ledger/internal/policy"
 )
 
@@ -25,11 +27,36 @@ func (p Planner) ShouldSearchAhead(view *View, hasReads bool) bool {
 	return p.hasReplicas(view) || hasReads && p.manager.Peers != nil && view.GetTreeSize() >= uint64(p.manager.Settings.CacheSize)
 }
 
-// FindAbsenceRevision returns a recent revision of view's head in which none of keys has a value, or 0.
+// FindAbsenceRevision returns a recent revision of view's head such that each of keys has had no value in it or in a later one, or 0.
 func (p Planner) FindAbsenceRevision(ctx context.Context, view *View, keys []string) uint64 {
 	if !p.canSearchAbsence(view, keys) {
 		return 0
 	}
+	// The head looks for changes since the result, so the lowest revision serves all keys. Each slice
+	// uses the one that its replica has: the owner of a large head retains too few to give it another's.
+	groups := p.groupKeysBySlice(view, keys)
+	revisions := make([]uint64, len(groups))
+	_ = background.RunParallel(ctx, len(groups), func(ctx context.Context, index int) error {
+		if revisions[index] = p.findAbsenceInSlice(ctx, view, groups[index]); revisions[index] == 0 {
+			return errAbsenceUnknown
+		}
+		return nil
+	})
+	return slices.Min(revisions)
+}
+
+// groupKeysBySlice divides keys into the runs that one replica of view's head answers.
+func (p Planner) groupKeysBySlice(view *View, keys []string) (groups [][]string) {
+	known, start := p.manager.Peers.SliceMaps.GetSliceMap(view.Keys.Start), 0
+	for index := 1; index < len(keys) && len(known.Slices) > 1; index++ {
+		if known.FindSlice(tree.SectionLive, keyrange.ForKey(keys[index]), false) != known.FindSlice(tree.SectionLive, keyrange.ForKey(keys[start]), false) {
+			groups, start = append(groups, keys[start:index]), index
+		}
+	}
+	return append(groups, keys[start:])
+}
+
+func (p Planner) findAbsenceInSlice(ctx context.Context, view *View, keys []string) uint64 {
 	extent := head.NewExtent(keyrange.ForKey(keys[0]))
 	if batch := keys[1:min(len(keys), policy.MaxPartialViewCount)]; len(batch) > 0 {
 		extent.BatchKeys = head.EncodeKeys(batch)
@@ -48,7 +75,7 @@ func (p Planner) FindAbsenceRevision(ctx context.Context, view *View, keys []str
 		}
 		return err
 	}
-	// The reply has the first key, and the others only if they are in the same slice.
+	// The reply has the first key, and usually the others.
 	if last := len(keys) - 1; checkKey(ctx, 0) != nil || background.RunParallel(ctx, last, func(ctx context.Context, index int) error { return checkKey(ctx, index+1) }) != nil {
 		return 0
 	}

@@ -1,6 +1,7 @@
 package peer
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -10,6 +11,7 @@ import (
 	"time"
 
 	"github.com/nuvola-fleet/ledger/internal/base/background"
+	"github.com/nuvola-fleet/ledger/internal/base/failure"
 	"github.com/nuvola-fleet/ledger/internal/base/telemetry"
 	"github.com/nuvola-fleet/ledger/internal/delivery"
 	"github.com/nuvola-fleet/ledger/internal/delivery/peer/readlease"
@@ -119,9 +121,15 @@ func (f *follower) loadRevision(ctx context.Context, revision uint64) (*servedRe
 	if served := f.server.revisions.findRevision(revisionKey{f.sliceID, revision}); served != nil {
 		return served, nil
 	}
-	view, err := f.reloads.ShareCall(ctx, revision, func() (*servedView, error) { return f.requestSlice(ctx, sliceQuery{revision: revision}) })
-	if err != nil {
-		return nil, err
+	view, err := f.reloads.ShareCall(ctx, revision, func() (*servedView, error) {
+		view, err := f.requestSlice(ctx, sliceQuery{revision: revision})
+		if errors.Is(err, failure.ErrNotInPartialView) {
+			return nil, nil // The reads that wait share that answer. After an error they would repeat the call, one at a time.
+		}
+		return view, err
+	})
+	if view == nil {
+		return nil, cmp.Or(err, failure.ErrNotInPartialView)
 	}
 	f.storeView(view)
 	return view.servedRevision, nil

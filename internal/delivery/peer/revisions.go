@@ -15,6 +15,9 @@ import (
 // revisionCacheRatio is the cache size divided by the bytes of the revisions that a member retains.
 const revisionCacheRatio = 6
 
+// minRetainedCount revisions stay whatever their size. Each reply for a revision that exceeds the budget would otherwise summarize all its entries.
+const minRetainedCount = 4
+
 // sliceID names a slice of the head that starts at start. With zero bounds, it names the complete head.
 type sliceID struct {
 	start  string
@@ -83,7 +86,7 @@ func (c *revisionCache) retainRevision(served *servedRevision) {
 		return
 	}
 	c.revisions.Add(key, served)
-	for c.size += served.memorySize; c.size > c.budget; {
+	for c.size += served.memorySize; c.size > c.budget && c.revisions.Len() > minRetainedCount; {
 		c.revisions.RemoveOldest()
 	}
 }

@@ -134,7 +134,10 @@ func (o *Owner) applyRequest(ctx context.Context, view *delivery.View, f *forwar
 	p.AddCopy()
 	p.Deadline, _ = ctx.Deadline()
 	p.Priority = overload.GetPriority(ctx)
-	if o.writers.EnqueueRequest(view, p); f.extent != nil && f.extent.Count > 0 && !background.IsClosed(p.Done) {
+	if o.writers.EnqueueRequest(view, p); len(f.request.Writes) > 0 && !background.IsClosed(p.Done) {
+		o.Overload.ReturnHandler(ctx)
+	}
+	if f.extent != nil && f.extent.Count > 0 && !background.IsClosed(p.Done) {
 		o.prefetchReply(ctx, o.revisions.retainStoredView(view), f.extent)
 	}
 	return o.waitForResult(ctx, view.Keys.Start, p)

@@ -169,7 +169,7 @@ func (h *Head) applyPrewrite(ctx context.Context, r *Request, environment *Envir
 		h.placeIntent(r.Owner, writes, locks)
 		outcome.MinTimestamp = h.Clock + 1
 	}
-	h.Results = append(h.Results, Result{r.ID, r.BaseRevision, outcome.MinTimestamp, outcome.Rejection})
+	h.addResult(Result{r.ID, r.BaseRevision, outcome.MinTimestamp, outcome.Rejection})
 	return outcome
 }
 

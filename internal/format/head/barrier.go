@@ -27,9 +27,11 @@ func NewBarrierRequest(owner Owner, keys keyrange.Set) *Request {
 
 // IsBarrier reports whether in is a stored barrier.
 func (in *Intent) IsBarrier() bool {
-	return string(in.ID[:len(barrierIDPrefix)]) == barrierIDPrefix && len(in.Writes) == 0 &&
+	return in.hasBarrierID() && len(in.Writes) == 0 &&
 		!slices.ContainsFunc(in.Locks, func(lock Lock) bool { return !lock.IsAdvisory })
 }
+
+func (in *Intent) hasBarrierID() bool { return string(in.ID[:len(barrierIDPrefix)]) == barrierIDPrefix }
 
 // DelaysRequest reports whether in is a stored barrier on keys that r writes in a head with clock.
 func (in *Intent) DelaysRequest(r *Request, clock uint64) bool {
@@ -49,7 +51,7 @@ func (r *Request) HasWriteIn(keys keyrange.Range, clock uint64) bool {
 // updateBarriers removes the barriers of earlier revisions that r has passed.
 // If r has stored one, that begins at wallTime, however long r has travelled.
 func (h *Head) updateBarriers(r *Request, wallTime uint64) {
-	for index := len(h.Intents) - 1; index >= 0; index-- {
+	for index := len(h.Intents) - 1; index >= 0 && (h.index == nil || h.index.mayHaveBarrier); index-- {
 		if in := &h.Intents[index]; in.CreatedAt != wallTime && in.DelaysRequest(r, h.Clock) {
 			h.Intents = slices.Delete(h.Intents, index, index+1)
 		} else if in.ID == r.Owner.ID && in.IsBarrier() {

@@ -20,7 +20,7 @@ func (h *Head) applyEdit(r *Request, environment *Environment) (rejection Reject
 	if rejection.Reason == ReasonNone {
 		result.BaseRevision = h.Revision // A merge or the end of the claim can raise the watermark above that of the request.
 	}
-	h.Results = append(h.Results, result)
+	h.addResult(result)
 	if rejection.Reason != ReasonNone {
 		return rejection
 	}

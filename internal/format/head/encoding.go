@@ -105,6 +105,7 @@ func DecodeHead(start string, body []byte) (h *Head, memorySize int, err error) 
 	if err := d.FinishDecoding(); err != nil {
 		return nil, 0, err
 	}
+	h.buildIndex()
 	const recordSize, fixedSize = 96, 2048
 	return h, payloadSize + recordSize*(len(h.Live)+len(h.History)+len(h.Statuses)+len(h.Results)) + fixedSize, nil
 }

@@ -100,6 +100,8 @@ type Contents struct {
 	LegacyRevision uint64
 
 	Load Load
+
+	index *lookupIndex
 }
 
 // Link names a head that was split off. Links are sorted by Start.
@@ -149,7 +151,7 @@ func (h *Head) MakeNextRevision() *Head {
 	next.Live = slices.Clone(h.Live)
 	next.History = slices.Clone(h.History)
 	next.Garbage = slices.Clone(h.Garbage)
-	next.Load.LegacySamples = nil
+	next.Load.LegacySamples, next.index = nil, h.index.cloneIndex()
 	return &next
 }
 

@@ -65,6 +65,8 @@ type Intent struct {
 	Locks        []Lock
 	// MergeBoundaryKeys has the ascending keys at which merges have united two intents of the attempt.
 	MergeBoundaryKeys []string
+
+	keys keyFilter
 }
 
 // TentativeWrite is an evaluated write that becomes a version if its attempt commits.
@@ -169,6 +171,9 @@ func (in *Intent) InvalidatesRead(read Read, revision, timestamp uint64) bool {
 
 // FindIntent returns the intent of an attempt, or nil.
 func (h *Contents) FindIntent(id tree.TransactionID) *Intent {
+	if h.index.lacksRecord(recordIntent, foldID(id)) {
+		return nil
+	}
 	for index := range h.Intents {
 		if h.Intents[index].ID == id {
 			return &h.Intents[index]
@@ -207,9 +212,13 @@ func (h *Contents) findFirstBlockers(r *Request, maxCount int) (blockers []Owner
 	var requested keyrange.Set
 	var selected Intent
 	requestCount, comparedCount := len(r.Writes)+len(r.Reads), 0
+	var probes keyProbes
+	if h.index != nil && len(h.Intents) > 0 {
+		probes = r.appendProbes(make(keyProbes, 0, maxFilteredKeyCount))
+	}
 	for index := 0; index < len(h.Intents) && len(blockers) < maxCount; index++ {
 		in := &h.Intents[index]
-		if in.ID == r.Owner.ID || in.IsBarrier() || in.isQueuedBehind(&r.Owner) {
+		if in.keys.excludesKeys(probes) || in.ID == r.Owner.ID || in.IsBarrier() || in.isQueuedBehind(&r.Owner) {
 			continue
 		}
 		if comparedCount += len(in.Writes) + len(in.Locks); min(requestCount, comparedCount) > maxPairwiseCount {
@@ -350,6 +359,7 @@ func (h *Head) placeIntent(owner Owner, writes []TentativeWrite, locks []Lock) {
 		in.Owner, in.MinTimestamp = owner, h.Clock+1
 	}
 	in.Writes = slices.Concat(in.Writes, writes)
+	h.index.addIntent(in)
 }
 
 // resolveIntent turns an attempt's intent into versions, or drops it.
@@ -363,7 +373,17 @@ func (h *Head) resolveIntent(status Status) {
 	} else {
 		h.Load.discountRequest(in)
 	}
-	h.Intents = slices.DeleteFunc(h.Intents, func(other Intent) bool { return other.ID == status.ID })
+	h.removeIntent(in)
+}
+
+// removeIntent moves the intents before removed, an element of h.Intents. Those are few, because the oldest are resolved first.
+func (h *Head) removeIntent(removed *Intent) {
+	position := 0
+	for &h.Intents[position] != removed {
+		position++
+	}
+	copy(h.Intents[1:], h.Intents[:position])
+	h.Intents = h.Intents[1:]
 }
 
 // restrictIntents returns the parts of intents that are in keys.

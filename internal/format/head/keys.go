@@ -3,6 +3,7 @@ package head
 import (
 	"crypto/sha256"
 	"encoding/binary"
+	"encoding/hex"
 	"errors"
 	"fmt"
 	"strings"
@@ -82,7 +83,9 @@ func GetAppendKey(prefix string, timestamp uint64, id tree.TransactionID, sequen
 
 // getAppendRange returns the keys that an append can get at or above minTimestamp.
 func getAppendRange(prefix string, minTimestamp uint64) keyrange.Range {
-	return keyrange.Range{Start: fmt.Sprintf("%s@%016x", prefix, minTimestamp), End: prefix + "@01"}
+	var timestamp [8]byte
+	binary.BigEndian.PutUint64(timestamp[:], minTimestamp)
+	return keyrange.Range{Start: prefix + "@" + hex.EncodeToString(timestamp[:]), End: prefix + "@01"}
 }
 
 // IsValidSeparator reports whether a partition may start at key. No partition

@@ -12,11 +12,16 @@ const maxWholeIntentSize = 32 << 10
 
 func (in *Intent) isLarge() bool { return in.GetSize() > maxWholeIntentSize }
 
-// getSelectedKeys returns the keys whose writes and locks a partial view for e has.
-func (e *Extent) getSelectedKeys() keyrange.Set {
+// getLargeIntentKeys returns the keys of a large intent that a partial view for e has. selected is e.getSelectedKeys().
+func (e *Extent) getLargeIntentKeys(selected keyrange.Set) keyrange.Set {
 	if e.LargeIntentKeys != nil {
 		return *e.LargeIntentKeys
 	}
+	return selected
+}
+
+// getSelectedKeys returns the keys whose intents a partial view for e has.
+func (e *Extent) getSelectedKeys() keyrange.Set {
 	r := e.Request
 	if r == nil || r.Kind != KindCommit && r.Kind != KindPrewrite || r.Span != e.Keys || e.Count > 0 {
 		return keyrange.Set{e.GetSpan()}
@@ -30,9 +35,13 @@ func (e *Extent) getSelectedKeys() keyrange.Set {
 
 // GetLargeIntentSize returns the bytes of large intents in the partial view of h for extent.
 func (h *Contents) GetLargeIntentSize(extent *Extent) (size int) {
+	if len(h.Intents) == 0 || h.index != nil && !h.index.mayHaveLargeIntent {
+		return 0
+	}
+	selected := extent.getSelectedKeys()
 	for index := range h.Intents {
-		if in := &h.Intents[index]; in.isLarge() && extent.selectsIntent(in, extent.GetSpan()) {
-			trimmed := new(PartialView).trimIntent(*in, extent.getSelectedKeys())
+		if in := &h.Intents[index]; in.isLarge() && extent.selectsIntent(in, selected) {
+			trimmed := new(PartialView).trimIntent(*in, extent.getLargeIntentKeys(selected))
 			size += trimmed.GetSize()
 		}
 	}

@@ -84,6 +84,7 @@ func (h *Head) absorbNeighbor(upper *Head, wallTime uint64) {
 	h.Load.IsCoarse = h.Load.IsCoarse || upper.Load.IsCoarse
 	h.Load.PeakDemand = max(h.Load.PeakDemand, upper.Load.PeakDemand) + min(h.Load.PeakDemand, upper.Load.PeakDemand)/2 // Two peaks seldom coincide.
 
+	h.index = nil // It lacks the records of upper.
 	h.Live = append(h.Live, upper.Live...)
 	h.History = append(h.History, upper.History...)
 	h.absorbIntents(upper)
@@ -122,6 +123,7 @@ func (h *Head) absorbIntents(upper *Head) {
 		}
 		in.MinTimestamp = min(in.MinTimestamp, added.MinTimestamp)
 		in.Writes, in.Locks = slices.Concat(in.Writes, added.Writes), slices.Concat(in.Locks, added.Locks)
+		h.index.addIntent(in)
 		in.MergeBoundaryKeys = slices.Concat(in.MergeBoundaryKeys, []string{upper.Keys.Start}, added.MergeBoundaryKeys)
 		slices.Sort(in.MergeBoundaryKeys) // A split leaves all of them in each piece.
 	}

@@ -26,7 +26,7 @@ type Extent struct {
 	// HasReadLocks adds the intents that only lock Keys for reading. They block only writers, and a key can have thousands.
 	HasReadLocks bool
 	// Request, if set, is the request that the view answers. It is not sent. A Commit or Prewrite
-	// whose Span is Keys selects only its own keys of a large intent.
+	// whose Span is Keys selects only the intents on its own keys.
 	Request *Request
 	// LargeIntentKeys, if set, replaces Keys as the part of a large intent that the view has. It is not sent.
 	LargeIntentKeys *keyrange.Set
@@ -141,48 +141,72 @@ func (s *Slice) MakePartialView(extent *Extent) *PartialView {
 			part.Links = append(part.Links, link)
 		}
 	}
-	span := extent.GetSpan()
-	for index := range h.Intents {
-		switch in := &h.Intents[index]; {
-		case !extent.selectsIntent(in, span):
-			part.omitIntent(in, span)
-		case in.isLarge():
-			part.Intents = append(part.Intents, part.trimIntent(*in, extent.getSelectedKeys()))
-		default:
-			part.Intents = append(part.Intents, *in)
+	if len(h.Intents) > 0 {
+		part.addIntents(h.Intents, extent)
+	}
+	if part.HasAllStatuses {
+		part.Statuses = h.Statuses
+		return &part
+	}
+	addStatus := func(attempt Attempt) {
+		if status := h.findStatus(attempt); status != nil {
+			part.Statuses = append(part.Statuses, *status)
 		}
 	}
-	switch {
-	case part.HasAllStatuses:
-		part.Statuses = h.Statuses
-	case len(part.Intents) > 0:
-		for index := range h.Statuses {
-			if status := &h.Statuses[index]; part.HasStatusOf(status.Attempt) {
-				part.Statuses = append(part.Statuses, *status)
-			}
-		}
-	case extent.Attempt != Attempt{}:
-		if status := h.findStatus(extent.Attempt); status != nil {
-			part.Statuses = []Status{*status}
+	if extent.Attempt != (Attempt{}) {
+		addStatus(extent.Attempt)
+	}
+	for index := range part.Intents {
+		if attempt := part.Intents[index].Attempt; attempt != extent.Attempt {
+			addStatus(attempt)
 		}
 	}
 	return &part
 }
 
-// selectsIntent reports whether a partial view for e, which has span, has in.
-func (e *Extent) selectsIntent(in *Intent, span keyrange.Range) bool {
-	return in.ID == e.Attempt.ID || in.touchesRange(span, e.HasReadLocks || span == keyrange.Range{})
+// minSkippedIntentCount is the count of intents from which a partial view does not search for the nearest omitted writes.
+const minSkippedIntentCount = 64
+
+// addIntents adds those of intents that extent selects, and shrinks IntentKeys around the first selected range.
+func (v *PartialView) addIntents(intents []Intent, extent *Extent) {
+	var probes keyProbes
+	selected := extent.getSelectedKeys()
+	if len(intents) >= minSkippedIntentCount {
+		if probes = appendRangeProbes(make(keyProbes, 0, maxFilteredKeyCount), selected); probes != nil {
+			v.IntentKeys = v.IntentKeys.IntersectRange(selected[0])
+		}
+	}
+	for index := range intents {
+		switch in := &intents[index]; {
+		case in.keys.excludesKeys(probes) && in.ID != extent.Attempt.ID:
+		case !extent.selectsIntent(in, selected):
+			v.omitIntent(in, selected[0])
+		case in.isLarge():
+			v.Intents = append(v.Intents, v.trimIntent(*in, extent.getLargeIntentKeys(selected)))
+		default:
+			v.Intents = append(v.Intents, *in)
+		}
+	}
+}
+
+// selectsIntent reports whether a partial view for e has in. selected is e.getSelectedKeys().
+func (e *Extent) selectsIntent(in *Intent, selected keyrange.Set) bool {
+	if in.ID == e.Attempt.ID {
+		return true
+	}
+	for index := range in.Writes {
+		if in.Writes[index].touchesKeys(selected) {
+			return true
+		}
+	}
+	countsReadLocks := e.HasReadLocks || selected[0] == keyrange.Range{}
+	return slices.ContainsFunc(in.Locks, func(lock Lock) bool {
+		return (countsReadLocks || lock.IsExclusive || lock.IsAdvisory) && selected.OverlapsRange(lock.Keys)
+	})
 }
 
 func (w *TentativeWrite) touchesRange(keys keyrange.Range) bool {
 	return w.overlapsRange(keys, 0) || w.IsAppend && keys.OverlapsRange(keyrange.ForPrefix(w.getRoutingKey()))
-}
-
-func (in *Intent) touchesRange(keys keyrange.Range, countsReadLocks bool) bool {
-	return slices.ContainsFunc(in.Writes, func(w TentativeWrite) bool { return w.touchesRange(keys) }) ||
-		slices.ContainsFunc(in.Locks, func(lock Lock) bool {
-			return (countsReadLocks || lock.IsExclusive || lock.IsAdvisory) && lock.Keys.OverlapsRange(keys)
-		})
 }
 
 // omitIntent shrinks IntentKeys, which contains keys, to exclude the writes of in.

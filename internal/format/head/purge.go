@@ -70,7 +70,7 @@ func (h *Head) HasPurge(id uint64) bool {
 
 // applyPurge adds the task of a KindPurge and records its result.
 func (h *Head) applyPurge(r *Request) {
-	h.Results = append(h.Results, Result{RequestID: r.ID, BaseRevision: r.BaseRevision})
+	h.addResult(Result{RequestID: r.ID, BaseRevision: r.BaseRevision})
 	h.Purges = slices.Concat(h.Purges, restrictPurges([]Purge{r.Edit.Purge}, h.Keys))
 	h.HistoryFloors = h.HistoryFloors.markTrimmedAsErased(r.Edit.Purge)
 	if floor := r.Edit.Compaction.Floor; floor.Timestamp != 0 {

@@ -51,7 +51,7 @@ func TestListChangedKeysClassifiesEachField(t *testing.T) {
 	ignored := []string{
 		"Contents", "FormatVersion", "OriginalEnd", "Parent", "Links", "Absorber", "Retirement", "HasAbsorbed", "HasFrozenNeighbor", "IsCopied", "MergeBoundaries",
 		"Revision", "LowWatermark", "Clock", "MaxCommitTimestamp", "MaxWallTime", "LiveRoot", "HistoryRoot", "FlushedStatusBound", "SweptRevision", "LegacyRevision",
-		"Load", "Checkpoints", "Results", "Garbage", "CopiedSequences", "Lease",
+		"Load", "Checkpoints", "Results", "Garbage", "CopiedSequences", "Lease", "index",
 	}
 	for _, field := range reflect.VisibleFields(reflect.TypeFor[Head]()) {
 		if _, isTested := changes[field.Name]; !isTested && !slices.Contains(ignored, field.Name) {

@@ -75,7 +75,7 @@ type Request struct {
 	// IsAppendOrdered is set on a Commit whose MinTimestamp is above every append to
 	// its prefixes that had committed when its call began.
 	IsAppendOrdered bool
-	// AbsenceRevision, if set on a Commit, is a revision in which no key whose first write is an absence check had a value.
+	// AbsenceRevision, if set on a Commit, is a revision in or after which each key whose first write is an absence check had no value.
 	AbsenceRevision uint64
 	// IsFromOwner asks a combiner to return the head to its owner in peer mode. It changes only hints.
 	IsFromOwner bool

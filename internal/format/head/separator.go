@@ -79,18 +79,28 @@ func findApplicationOffset(key string) (offset int, hasElements bool) {
 	if !isTable {
 		return min(len(keyrange.UserNamespace), len(key)), false
 	}
-	if grouped, isGrouped := strings.CutPrefix(key, groupPrefix); isGrouped {
-		header, parent, isComplete := tuple.CutElements(grouped, 2)
-		if isComplete { // The last byte of the header is the element count of the parent key.
-			_, rest, isComplete = tuple.CutElements(parent, int(header[len(header)-1]))
-		}
-		if !isComplete {
-			return len(key), false
-		}
+	if parentEnd, isGrouped := findParentEnd(key); isGrouped {
+		rest = key[parentEnd:]
 		if idempotencyKey, isRecord := strings.CutPrefix(rest, groupRecordTag); isRecord {
 			return len(key) - len(idempotencyKey), false
 		}
 	}
 	_, elements, _ := tuple.CutElements(rest[min(1, len(rest)):], 1) // A tag byte precedes the name or the index ID.
 	return len(key) - len(elements), true
+}
+
+// findParentEnd returns the length of the part of a grouped key that ends with its parent key, or that of all of key if that is incomplete.
+func findParentEnd(key string) (length int, isGrouped bool) {
+	grouped, isGrouped := strings.CutPrefix(key, groupPrefix)
+	if !isGrouped {
+		return 0, false
+	}
+	header, rest, isComplete := tuple.CutElements(grouped, 2)
+	if isComplete { // The last byte of the header is the element count of the parent key.
+		_, rest, isComplete = tuple.CutElements(rest, int(header[len(header)-1]))
+	}
+	if !isComplete {
+		rest = ""
+	}
+	return len(key) - len(rest), true
 }

@@ -14,6 +14,10 @@ const coarseIntentRatio, maxMediumRequestSize = 4, 128 << 10
 // A head holds the writes of two flushes, so this sets its ceiling. See journal/partition-ceiling.md.
 const smallRequestSpaceRatio = 2
 
+// A full head takes another 1/reservedSpaceRatio of its size limit in small requests,
+// from the tenants that have at most 1/lightTenantRatio of that limit. It so refuses the heaviest first.
+const reservedSpaceRatio, lightTenantRatio = 4, 8
+
 // IsOverloaded reports whether h must be flushed before it takes the writes of r. The
 // additional space of a coarse head is only for requests that are smaller than a flush.
 // An attempt that has locks in h gets more space still, because their queue would wait for the flush too.
@@ -34,22 +38,29 @@ func (h *Head) isOverloaded(r *Request, environment *Environment) bool {
 	if len(r.Writes) > 0 && h.FindIntent(r.Owner.ID) != nil {
 		shape.MaxHeadSize += settings.MaxHeadSize
 	}
-	return (len(r.Writes) > 0 || r.Kind == KindCopy) && environment.buffers.exceedsSize(h, shape.MaxHeadSize) || h.hasTooManyDeletions(r)
+	if len(r.Writes) == 0 && r.Kind != KindCopy || !environment.buffers.exceedsSize(h, shape.MaxHeadSize) {
+		return h.hasTooManyDeletions(r)
+	}
+	isLight := len(r.Writes) > 0 && r.GetSize() <= maxSmallRequestSize && !h.exceedsTenantSize(r.GetTenant(), shape.MaxHeadSize/lightTenantRatio)
+	return !isLight || environment.buffers.exceedsSize(h, shape.MaxHeadSize+shape.MaxHeadSize/reservedSpaceRatio) || h.hasTooManyDeletions(r)
+}
+
+// NewTenantRefusal returns the outcome of a write whose tenant has more than its share of a head.
+func NewTenantRefusal(r *Request) Outcome {
+	return Outcome{Code: CodeOverloaded, Rejection: Rejection{Reason: ReasonTenantShare, Key: r.GetTenant()}}
+}
+
+// NewSpaceRefusal returns the outcome of a request for which IsOverloaded is true.
+func (h *Head) NewSpaceRefusal(r *Request, settings *config.Config) Outcome {
+	if len(r.Writes) > 0 && h.exceedsTenantSize(r.GetTenant(), h.GetShape(settings).MaxHeadSize/lightTenantRatio) {
+		return NewTenantRefusal(r)
+	}
+	return Outcome{Code: CodeOverloaded}
 }
 
 // findSpaceBlockers returns the owner of the largest intent if r would exceed maxIntentSize. Large transactions
 // so wait for each other by the rules for any other conflict.
 func (h *Contents) findSpaceBlockers(r *Request) []Owner {
-	var largest *Intent
-	totalSize, largestSize := 0, 0
-	for index := range h.Intents {
-		if in := &h.Intents[index]; in.ID != r.Owner.ID {
-			size := in.GetSize()
-			if totalSize += size; size > largestSize {
-				largest, largestSize = in, size
-			}
-		}
-	}
 	requestSize, limit := r.GetSize(), maxIntentSize
 	for index := range r.Writes {
 		if r.Writes[index].Operation == OperationMerge { // The intent has the result instead of the operand.
@@ -61,6 +72,19 @@ func (h *Contents) findSpaceBlockers(r *Request) []Owner {
 	}
 	if h.Load.IsCoarse && requestSize <= maxMediumRequestSize {
 		limit *= coarseIntentRatio
+	}
+	if h.index != nil && h.index.maxIntentSize+requestSize <= limit {
+		return nil
+	}
+	var largest *Intent
+	totalSize, largestSize := 0, 0
+	for index := range h.Intents {
+		if in := &h.Intents[index]; in.ID != r.Owner.ID {
+			size := in.GetSize()
+			if totalSize += size; size > largestSize {
+				largest, largestSize = in, size
+			}
+		}
 	}
 	if largest == nil || totalSize-largestSize+min(largestSize, requestSize) <= limit {
 		return nil

@@ -30,11 +30,11 @@ func TestLargeIntentsLeaveSpaceForSmallRequests(t *testing.T) {
 
 func TestFullHeadHasBoundedSpaceForLockHolder(t *testing.T) {
 	settings := config.NewConfig()
-	holder, other := &Request{Writes: []Write{{Key: "a"}}}, &Request{Writes: []Write{{Key: "b"}}}
+	holder, other := &Request{Writes: []Write{{Key: "ka"}}}, &Request{Writes: []Write{{Key: "kb"}}}
 	holder.Owner.ID[0] = 1
 	for sizeRatio, isHolderRefused := range map[int]bool{1: false, 2: true} {
 		var h Head
-		h.Live = []tree.Entry{{Key: "c", Value: strings.Repeat("v", sizeRatio*settings.MaxHeadSize)}}
+		h.Live = []tree.Entry{{Key: "kc", Value: strings.Repeat("v", sizeRatio*settings.MaxHeadSize)}}
 		h.placeIntent(holder.Owner, nil, []Lock{{IsAdvisory: true}})
 		if !h.IsOverloaded(other, settings) || h.IsOverloaded(holder, settings) != isHolderRefused {
 			t.Errorf("sizeRatio=%d: expected a refusal of the other request, and isHolderRefused=%t", sizeRatio, isHolderRefused)

@@ -61,6 +61,8 @@ const (
 	ReasonSecondPrewrite
 	// ReasonValueExpired rejects a reference to an external value that a sweep may have reclaimed.
 	ReasonValueExpired
+	// ReasonTenantShare explains a CodeOverloaded, and is never stored. The Key is the tenant.
+	ReasonTenantShare
 )
 
 // Rejection explains a rejected request. The zero value means none.
@@ -90,7 +92,10 @@ const futureHoldRevisionCount = 4096
 
 // FindResult returns the recorded result of a request, or nil.
 func (h *Head) FindResult(requestID uint64) *Result {
-	for index := range h.Results {
+	if h.index.lacksRecord(recordResult, requestID) {
+		return nil
+	}
+	for index := len(h.Results) - 1; index >= 0; index-- {
 		if h.Results[index].RequestID == requestID {
 			return &h.Results[index]
 		}
@@ -98,8 +103,16 @@ func (h *Head) FindResult(requestID uint64) *Result {
 	return nil
 }
 
+func (h *Head) addResult(result Result) {
+	h.Results = append(h.Results, result)
+	h.index.addRecord(recordResult, result.RequestID)
+}
+
 // findStatus compares all of attempt, because a token's fields come from the application.
 func (h *Contents) findStatus(attempt Attempt) *Status {
+	if h.index.lacksRecord(recordStatus, foldID(attempt.ID)) {
+		return nil
+	}
 	for index := len(h.Statuses) - 1; index >= 0; index-- { // A hot head has thousands, and most searches are for the latest.
 		if h.Statuses[index].ID == attempt.ID && h.Statuses[index].Attempt == attempt {
 			return &h.Statuses[index]
@@ -114,6 +127,7 @@ func (h *Head) setStatus(status Status) {
 		return
 	}
 	h.Statuses = append(h.Statuses, status)
+	h.index.addRecord(recordStatus, foldID(status.ID))
 }
 
 // GetStatus returns the status of attempt at this revision. h must own attempt.PrimaryKey.

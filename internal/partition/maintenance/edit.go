@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync"
 
 	"github.com/nuvola-fleet/ledger/internal/base/background"
 	"github.com/nuvola-fleet/ledger/internal/base/telemetry"
@@ -17,10 +18,10 @@ func (s *Service) newEditor(view *View, shape head.Shape) *tree.Editor {
 }
 
 // newReusingEditor returns an Editor whose nodes replace spares while there are any. It adds those to spares.
-func (s *Service) newReusingEditor(view *View, shape head.Shape, spares map[tree.Slot]objects.Spare) *tree.Editor {
+func (s *Service) newReusingEditor(view *View, shape head.Shape, cursor *objects.SpareCursor, spares map[tree.Slot]objects.Spare) *tree.Editor {
 	return tree.NewEditor(s.objects, shape.Limits, func() tree.ObjectID {
 		id := s.objects.NewID(view, view.Revision)
-		if spare, found := s.objects.TakeSpare(view); found {
+		if spare, found := cursor.TakeSpare(); found {
 			id.ReusedSlot = spare.ID.GetSlot()
 			spares[id.ReusedSlot] = spare
 		}
@@ -32,17 +33,29 @@ func newEdit(view *View) *head.Edit {
 	return &head.Edit{Head: head.GetID(view.Keys.Start), TreeVersion: view.TreeVersion}
 }
 
+// spareMargin is the count of spares that a flush with a backlog leaves for the next one, in percent of its own nodes.
+const spareMargin = 200
+
+// hasBacklog reports whether the flushes of a coarse head follow each other without a pause, so that their duration determines its size.
+func hasBacklog(view *View, shape head.Shape, plan head.FlushPlan) bool {
+	return view.Load.IsCoarse && head.GetEntriesSize(plan.Live)+head.GetEntriesSize(plan.History) >= 2*shape.FlushSize
+}
+
 // FlushHead moves the entries of plan from view's buffers into its trees.
 func (s *Service) FlushHead(ctx context.Context, view *View, plan head.FlushPlan) error {
-	shape, spares := view.GetShape(s.Settings), map[tree.Slot]objects.Spare{}
+	shape, cursor, spares := view.GetShape(s.Settings), s.objects.NewSpareCursor(view), map[tree.Slot]objects.Spare{}
 	flush := func(editor *tree.Editor) (*View, error) {
 		edit := newEdit(view)
 		if err := edit.FlushEntries(ctx, editor, shape, head.Piece{Start: view.Keys.Start, LiveRoot: view.LiveRoot, HistoryRoot: view.HistoryRoot}, plan); err != nil {
 			return nil, err
 		}
-		return s.installReusingEdit(ctx, view, head.KindInstallFlush, edit, editor, spares)
+		createdCount := 0
+		if hasBacklog(view, shape, plan) {
+			createdCount = max(spareMargin*len(editor.GetNewNodes())/100-cursor.CountSpares(), 0)
+		}
+		return s.installReusingEdit(ctx, view, head.KindInstallFlush, edit, editor, spares, createdCount)
 	}
-	installed, err := flush(s.newReusingEditor(view, shape, spares))
+	installed, err := flush(s.newReusingEditor(view, shape, cursor, spares))
 	if errors.Is(err, objects.ErrSpareLost) {
 		installed, err = flush(s.newEditor(view, shape))
 	}
@@ -79,16 +92,22 @@ func (s *Service) sweepHead(ctx context.Context, view *View) error {
 // unless the edit is known to be installed. It also reclaims the garbage that
 // earlier edits left, if their instances have not.
 func (s *Service) installEdit(ctx context.Context, view *View, kind head.RequestKind, edit *head.Edit, editor *tree.Editor) (*View, error) {
-	return s.installReusingEdit(ctx, view, kind, edit, editor, nil)
+	return s.installReusingEdit(ctx, view, kind, edit, editor, nil, 0)
 }
 
 // installReusingEdit is installEdit for the result of newReusingEditor. The error may be objects.ErrSpareLost.
-func (s *Service) installReusingEdit(ctx context.Context, view *View, kind head.RequestKind, edit *head.Edit, editor *tree.Editor, spares map[tree.Slot]objects.Spare) (*View, error) {
+// The edit also adds createdCount new spares to the head.
+func (s *Service) installReusingEdit(ctx context.Context, view *View, kind head.RequestKind, edit *head.Edit, editor *tree.Editor, spares map[tree.Slot]objects.Spare, createdCount int) (*View, error) {
+	var created []tree.ObjectID
+	var creation sync.WaitGroup
+	if createdCount > 0 {
+		creation.Go(func() { created = s.objects.CreateSpares(ctx, view, createdCount) })
+	}
 	ids, err := s.storeNodes(ctx, view, edit, editor, spares)
-	if err != nil {
+	if creation.Wait(); err != nil {
 		return nil, s.ignoreOutdatedEdit(err)
 	}
-	return s.submitEdit(ctx, view, kind, edit, ids)
+	return s.submitEdit(ctx, view, kind, edit, ids, created...)
 }
 
 // storeNodes stores the editor's nodes, returns their IDs and completes edit. copied has the other active heads whose entries they hold.
@@ -133,12 +152,14 @@ func (s *Service) runReclamation(ctx context.Context, view *View, reclaim func(c
 	}
 }
 
-// submitEdit is the last step of installEdit. ids are the edit's stored nodes.
-func (s *Service) submitEdit(ctx context.Context, view *View, kind head.RequestKind, edit *head.Edit, ids []tree.ObjectID) (*View, error) {
+// submitEdit is the last step of installEdit. ids are the edit's stored nodes, and created its new spares.
+func (s *Service) submitEdit(ctx context.Context, view *View, kind head.RequestKind, edit *head.Edit, ids []tree.ObjectID, created ...tree.ObjectID) (*View, error) {
+	replaced := edit.Replaced
+	edit.Replaced = slices.Concat(replaced, created)
 	result, err := s.host.SubmitRequest(ctx, view, &head.Request{Kind: kind, BaseRevision: view.Revision, RoutingKey: view.Keys.Start, Edit: edit})
 	if err == nil && result.Code == head.CodeDone && result.Rejection.Reason == head.ReasonNone {
-		s.objects.RecordInstalled(ids)
-		s.objects.ScheduleReclamation(view, edit.Replaced)
+		s.objects.RecordInstalled(slices.Concat(ids, created))
+		s.objects.ScheduleReclamation(view, replaced)
 		return result.View, nil
 	}
 	if err == nil {

@@ -183,20 +183,27 @@ func (o *Store) evictNode(id tree.ObjectID) objectstore.ETag {
 	return cached.eTag
 }
 
-// maxOutstandingNodeSize bounds the bytes in one edit's unanswered PUTs. Most have one prefix, and so may share a server.
-const maxOutstandingNodeSize = 1 << 20
+// One edit's unanswered PUTs may share a server. They have at most maxOutstandingNodeSize
+// bytes, or outstandingSizeRatio times those of the head, which each of its PUTs sends anyway.
+const maxOutstandingNodeSize, outstandingSizeRatio = 1 << 20, 3
+
+// isNearSizeLimit reports whether view's head is so large that its writers would wait for a late flush.
+func (o *Store) isNearSizeLimit(view *delivery.View) bool {
+	return view.GetWriteSize() > o.client.Settings.MaxHeadSize
+}
 
 // putNodes stores new nodes in parallel. spares has the content that each replaces.
-func (o *Store) putNodes(ctx context.Context, nodes []*tree.Node, spares map[tree.Slot]Spare) error {
-	outstanding := semaphore.NewWeighted(maxOutstandingNodeSize)
+func (o *Store) putNodes(ctx context.Context, view *delivery.View, nodes []*tree.Node, spares map[tree.Slot]Spare) error {
+	maxSize, isUrgent := int64(max(maxOutstandingNodeSize, outstandingSizeRatio*view.GetWriteSize())), o.isNearSizeLimit(view)
+	outstanding := semaphore.NewWeighted(maxSize)
 	return background.RunParallel(ctx, len(nodes), func(ctx context.Context, index int) error {
 		node, body := nodes[index], tree.EncodeNode(nodes[index])
-		size := min(int64(len(body)), maxOutstandingNodeSize)
+		size := min(int64(len(body)), maxSize)
 		if err := outstanding.Acquire(ctx, size); err != nil {
 			return err
 		}
 		defer outstanding.Release(size)
-		if len(body) > o.client.Settings.NodeBufferSize {
+		if len(body) > o.client.Settings.NodeBufferSize && !isUrgent {
 			ctx = storeio.WithLateHedges(ctx)
 		}
 		eTag, err := o.putNode(ctx, node, body, spares[node.ID.GetSlot()].eTag)

@@ -6,6 +6,9 @@ import (
 	"time"
 
 	"github.com/nuvola-fleet/ledger/internal/base/config"
+	"github.com/nuvola-fleet/ledger/internal/delivery"
+	"github.com/nuvola-fleet/ledger/internal/format/head"
+	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
 	"github.com/nuvola-fleet/ledger/internal/format/tree"
 	_ "github.com/nuvola-fleet/ledger/internal/lab/racetest"
 	"github.com/nuvola-fleet/ledger/internal/storeio"
@@ -30,7 +33,7 @@ func TestEditBoundsTheBytesOfItsOutstandingPuts(t *testing.T) {
 			nodes[index] = &tree.Node{ID: tree.ObjectID{BaseRevision: uint64(index)}, Entries: []tree.Entry{{Key: "key", Value: string(value)}}}
 		}
 		startedAt := time.Now()
-		if err := NewStore(client, storeio.Names{}, client.Settings.CacheSize).putNodes(t.Context(), nodes, nil); err != nil {
+		if err := NewStore(client, storeio.Names{}, client.Settings.CacheSize).putNodes(t.Context(), delivery.NewView(head.NewHead(keyrange.Range{}), "", 0), nodes, nil); err != nil {
 			t.Fatal(err)
 		}
 		if elapsed := time.Since(startedAt); elapsed != 6*testLatency {

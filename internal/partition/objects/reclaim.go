@@ -124,18 +124,23 @@ func (o *Store) ScheduleReclamation(view *delivery.View, ids []tree.ObjectID) {
 	}
 	// The cache may evict the nodes meanwhile. The task does not retain view.
 	spares, spareDuration := o.listSpares(ids), o.getGarbageLifetime(view)-o.client.Settings.ReclaimDelay
+	evictNodes := func() {
+		for _, id := range ids {
+			o.evictNode(id)
+		}
+	}
+	if o.isNearSizeLimit(view) { // Its replaced nodes of one ReclaimDelay would evict those that the next flush needs.
+		evictNodes()
+	}
 	o.client.Tasks.StartTask(policy.MaintenanceTimeout, func(ctx context.Context) {
 		if background.SleepUnless(ctx, o.client.Settings.ReclaimDelay, o.client.Tasks.GetDraining()) != nil {
 			return
 		}
-		for _, id := range ids {
-			o.evictNode(id)
+		if evictNodes(); spareDuration == 0 {
+			o.client.Telemetry.ReportFailure(ctx, "reclaim", o.markSpares(ctx, spares))
+			return
 		}
-		if spareDuration > 0 {
-			o.spares.offerSpares(spares)
-			_ = background.SleepUnless(ctx, spareDuration, o.client.Tasks.GetDraining()) // markSpares returns the same error.
-			spares = o.spares.withdrawSpares(spares)
-		}
-		o.client.Telemetry.ReportFailure(ctx, "reclaim", o.markSpares(ctx, spares))
+		o.spares.offerSpares(spares)
+		o.expireSpares(ctx, spares, spareDuration)
 	})
 }

@@ -20,15 +20,11 @@ var ErrEditOutdated = errors.New("the head has been edited since its nodes were 
 func (o *Store) PutReservedNodes(ctx context.Context, view *delivery.View, nodes []*tree.Node, spares map[tree.Slot]Spare, hasCurrentTrees func() (bool, error)) error {
 	created := slices.DeleteFunc(slices.Clone(nodes), func(node *tree.Node) bool { return node.ID.IsReusing() })
 	if len(created) == 0 {
-		return o.putNodes(ctx, nodes, spares)
+		return o.putNodes(ctx, view, nodes, spares)
 	}
 	reservations := make([]Spare, len(created))
-	err := background.RunParallel(ctx, len(created), func(ctx context.Context, index int) error {
-		id := created[index].ID
-		object, isOwn, err := o.client.SwapObject(ctx, storeio.Swap{Name: o.names.GetObjectName(id), Body: encodePlaceholder(id, view)})
-		if reservations[index] = (Spare{id, object.ETag}); err == nil && !isOwn {
-			return ErrEditOutdated
-		}
+	err := background.RunParallel(ctx, len(created), func(ctx context.Context, index int) (err error) {
+		reservations[index], err = o.putPlaceholder(ctx, created[index].ID, view)
 		return err
 	})
 	if err != nil {
@@ -42,7 +38,15 @@ func (o *Store) PutReservedNodes(ctx context.Context, view *delivery.View, nodes
 	for _, reservation := range reservations {
 		slots[reservation.ID.GetSlot()] = reservation
 	}
-	return o.putNodes(ctx, nodes, slots)
+	return o.putNodes(ctx, view, nodes, slots)
+}
+
+func (o *Store) putPlaceholder(ctx context.Context, id tree.ObjectID, view *delivery.View) (Spare, error) {
+	object, isOwn, err := o.client.SwapObject(ctx, storeio.Swap{Name: o.names.GetObjectName(id), Body: encodePlaceholder(id, view)})
+	if err != nil || !isOwn {
+		return Spare{}, cmp.Or(err, ErrEditOutdated)
+	}
+	return Spare{id, object.ETag}, nil
 }
 
 // encodePlaceholder returns an unreferenced node in the range of view, which every release sweeps as such.

@@ -14,6 +14,9 @@ import (
 // maxQueuedCount bounds the requests that wait in one instance.
 const maxQueuedCount = 16384
 
+// maxForwardedCount bounds the forwarded writes among those, each of which keeps a goroutine. One tenant can fill three quarters of that.
+const maxForwardedCount, maxTenantDemand = 4096, 3072 * head.DemandUnitSize
+
 // minLargeWriteSize is the size from which a write gives way to the others of its head.
 const minLargeWriteSize = 32 << 10
 
@@ -45,30 +48,34 @@ func (m *Machine) beginBusyPeriod(now time.Time) {
 // admitRequest queues p or refuses it. It refuses only writes, so that every transaction can end.
 func (m *Machine) admitRequest(now time.Time, view *delivery.View, p *delivery.Pending) {
 	switch isWrite, inject := len(p.Request.Writes) > 0, m.env.Settings.InjectBacklog; {
-	case isWrite && (m.env.queuedCount.Load() >= maxQueuedCount || m.isBehindLargeWrites(p)):
+	case isForwardedWrite(p) && m.exceedsTenantShare(p):
+		p.SetOutcome(head.NewTenantRefusal(p.Request), view)
+	case isWrite && m.env.queuedCount.Load() >= maxQueuedCount:
 		p.SetOutcome(head.Outcome{Code: head.CodeOverloaded}, view)
-	case isWrite && (m.isBehindBacklog(now, p) || inject != nil && p.IsForwarded && inject()):
+	case isForwardedWrite(p) && (m.env.forwardedCount.Load() >= maxForwardedCount || inject != nil && inject()):
+		p.SetError(overload.ErrBacklog)
+	case isWrite && m.isBehindBacklog(now, p) && !m.isBesideDominantTenant(p):
 		p.SetError(overload.ErrBacklog)
 	default:
 		m.queue = append(m.queue, p)
+		m.env.forwardedCount.Add(m.forwarded.addRequest(p))
 		m.env.queuedCount.Add(1)
 		m.env.Turns.NoticeRequest(p, m.view)
 	}
 }
 
-// isBehindLargeWrites reports whether p is a large write that would wait for a flush, behind enough others to fill the head again.
-// Its call would meanwhile keep the memory that the owner's handlers need for small writes and reads.
-func (m *Machine) isBehindLargeWrites(p *delivery.Pending) bool {
-	if !p.IsForwarded || p.Request.GetSize() < minLargeWriteSize || m.view == nil || !m.view.Head.IsOverloaded(p.Request, m.env.Settings) {
-		return false
-	}
-	queuedSize := 0
-	for _, queued := range m.queue {
-		if size := queued.Request.GetSize(); size >= minLargeWriteSize && !background.IsClosed(queued.Done) && !background.IsClosed(queued.Cancelled) && !queued.HasWaitedForKeys {
-			queuedSize += size
-		}
-	}
-	return queuedSize >= m.env.Settings.MaxHeadSize
+// exceedsTenantShare reports whether the forwarded write p would wait behind too many of its own tenant: more than
+// maxTenantDemand, or, if it is large and has to wait for a flush, enough large ones to fill the head again.
+func (m *Machine) exceedsTenantShare(p *delivery.Pending) bool {
+	queued := m.forwarded.byTenant[p.Request.GetTenant()]
+	return queued.demand-queued.largeSize >= maxTenantDemand ||
+		queued.largeSize >= m.env.Settings.MaxHeadSize && p.Request.GetSize() >= minLargeWriteSize && m.view != nil && m.view.Head.IsOverloaded(p.Request, m.env.Settings)
+}
+
+// isBesideDominantTenant reports whether most of the queue belongs to another tenant than the write p. Only that one is then refused.
+func (m *Machine) isBesideDominantTenant(p *delivery.Pending) bool {
+	dominant, found := m.forwarded.findDominantTenant()
+	return found && dominant != p.Request.GetTenant()
 }
 
 // isBehindBacklog reports whether the new write p would wait too long behind the queue.
@@ -102,7 +109,7 @@ func (m *Machine) removeEndedRequests(now time.Time) {
 		ended = append(ended, p)
 		return true
 	})
-	if len(ended) > 0 {
+	if m.recountForwardedWrites(); len(ended) > 0 {
 		m.env.queuedCount.Add(-int64(len(ended)))
 		m.effects = append(m.effects, ReleaseRequests{ended})
 	}

@@ -76,9 +76,10 @@ func (m *Machine) hasBarriers(now time.Time) bool {
 // applyBarriers returns the requests that may be written now, and the time at which the others may, or zero.
 // A request is delayed once, and at most until the barriers that it first met have expired. All delayed requests then pass together.
 func (m *Machine) applyBarriers(now time.Time, view *delivery.View, requests []*delivery.Pending) (passed []*delivery.Pending, firstDeadline time.Time) {
+	stored := view.ListBarriers()
 	for _, p := range requests {
 		state := m.getState(p)
-		switch wasDelayed, delay := state.barrierDelay != delayNotStarted, m.getBarrierDelay(now, view, p.Request); {
+		switch wasDelayed, delay := state.barrierDelay != delayNotStarted, m.getBarrierDelay(now, view, stored, p.Request); {
 		case wasDelayed && delay <= 0:
 			state.barrierDelay = delayEnded
 		case !wasDelayed && delay > 0:
@@ -105,14 +106,14 @@ func (m *Machine) applyBarriers(now time.Time, view *delivery.View, requests []*
 }
 
 // getBarrierDelay returns the time until all barriers that select request have expired.
-func (m *Machine) getBarrierDelay(now time.Time, view *delivery.View, request *head.Request) (delay time.Duration) {
+func (m *Machine) getBarrierDelay(now time.Time, view *delivery.View, stored []*head.Intent, request *head.Request) (delay time.Duration) {
 	for index := range m.barriers {
 		if b := &m.barriers[index]; b.DelaysRequest(request, view.Clock) {
 			delay = max(delay, b.expiresAt.Sub(now))
 		}
 	}
-	for index := range view.Intents {
-		if in := &view.Intents[index]; in.DelaysRequest(request, view.Clock) {
+	for _, in := range stored {
+		if in.DelaysRequest(request, view.Clock) {
 			age := time.Duration(m.env.Timing.GetConvergentMicros()-in.CreatedAt) * time.Microsecond
 			delay = max(delay, policy.GetStoredBarrierDelay(time.Duration(in.Expiry)*time.Microsecond, age))
 		}
@@ -125,7 +126,7 @@ func (m *Machine) getBarrierDelay(now time.Time, view *delivery.View, request *h
 
 // waitForRelease sleeps for at most timeout. Only a GET shows the release of a stored barrier.
 func (m *Machine) waitForRelease(now time.Time, view *delivery.View, timeout time.Duration) Action {
-	if slices.ContainsFunc(view.Intents, func(in head.Intent) bool { return in.IsBarrier() }) {
+	if len(view.ListBarriers()) > 0 {
 		interval := m.env.getDelay(policy.HeadRecheckInterval)
 		if timeout = min(timeout, interval); now.Sub(view.RequestedAt) >= interval {
 			m.effects = append(m.effects, ReloadHead{})

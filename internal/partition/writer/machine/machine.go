@@ -82,7 +82,7 @@ type Environment struct {
 	// SelectLease, if set, returns the read lease of next. Otherwise no revision has one.
 	SelectLease func(base *delivery.View, next *head.Head) head.ReadLease
 
-	queuedCount, deferredCount atomic.Int64
+	queuedCount, forwardedCount, deferredCount atomic.Int64
 }
 
 func (e *Environment) getDelay(delay policy.Delay) time.Duration {
@@ -134,6 +134,8 @@ type busyPeriod struct {
 	hasPosted bool
 	// hasPutTimedOut lasts until the store answers a GET. Another PUT would only put more requests in doubt.
 	hasPutTimedOut bool
+	// forwarded has the forwarded writes in queue.
+	forwarded tenantQueues
 	// hasLostRace means that another writer preceded the last PUT.
 	hasLostRace bool
 }

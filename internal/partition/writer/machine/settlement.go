@@ -29,7 +29,7 @@ func (m *Machine) settleRequests(now time.Time, view *delivery.View, requests []
 		case outcome.Code != head.CodeNotApplied:
 			p.SetOutcome(outcome, view)
 		case now.Sub(p.EnqueuedAt) > overloadTimeout && view.Head.IsOverloaded(p.Request, m.env.Settings):
-			p.SetOutcome(head.Outcome{Code: head.CodeOverloaded}, view)
+			p.SetOutcome(view.Head.NewSpaceRefusal(p.Request, m.env.Settings), view)
 		case p.Request.Kind == head.KindResolve:
 			resolves = append(resolves, p)
 		case p.Request.Kind == head.KindFreeze || p.Request.Kind == head.KindSplit:
@@ -38,6 +38,7 @@ func (m *Machine) settleRequests(now time.Time, view *delivery.View, requests []
 			others = append(others, p)
 		}
 	}
+	m.recountForwardedWrites()
 	return slices.Concat(resolves, others, blocked, rangeChanges)
 }
 

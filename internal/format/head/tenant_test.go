@@ -1,0 +1,36 @@
+package head
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/nuvola-fleet/ledger/internal/base/config"
+	"github.com/nuvola-fleet/ledger/internal/format/tree"
+)
+
+func TestGetTenant(t *testing.T) {
+	const parent, table, index = "tg\x02orgs\x00\x01\x15\x01\x02acme\x00\x01", "tr\x02slugs\x00\x01", "tx\x15\x01"
+	for key, expected := range map[string]string{
+		parent + "r\x02configs\x00\x01\x02a/b\x00\x01": parent, parent + "i123": parent, parent[:9]: parent[:9],
+		table + "\x02a/b\x00\x01": table, index + "\x02a\x00\x01": index,
+		"korgs/acme/configs/1": "korgs/acme/", "korgs/acme": "korgs/", "kplain": "k", "": "",
+	} {
+		if tenant := GetTenant(key); tenant != expected {
+			t.Errorf("key=%q: tenant=%q, expected %q", key, tenant, expected)
+		}
+	}
+}
+
+func TestFullHeadRefusesItsHeaviestTenantFirst(t *testing.T) {
+	settings := config.NewConfig()
+	heavy, light := &Request{Writes: []Write{{Key: "korgs/a/2"}}}, &Request{Writes: []Write{{Key: "korgs/b/1"}}}
+	for size, isLightRefused := range map[int]bool{settings.MaxHeadSize: false, 2 * settings.MaxHeadSize: true} {
+		h := Head{Contents: Contents{Live: []tree.Entry{{Key: "korgs/a/1", Value: strings.Repeat("v", size)}}}}
+		if !h.IsOverloaded(heavy, settings) || h.IsOverloaded(light, settings) != isLightRefused {
+			t.Errorf("size=%d: expected a refusal of the heavy tenant, and isLightRefused=%t", size, isLightRefused)
+		}
+		if named, other := h.NewSpaceRefusal(heavy, settings).Rejection, h.NewSpaceRefusal(light, settings).Rejection; named.Key != "korgs/a/" || other != (Rejection{}) {
+			t.Errorf("size=%d: the refusals are %+v and %+v, expected only the first to name its tenant", size, named, other)
+		}
+	}
+}

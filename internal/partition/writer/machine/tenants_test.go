@@ -1,0 +1,51 @@
+package machine
+
+import (
+	"errors"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/nuvola-fleet/ledger/internal/delivery"
+	"github.com/nuvola-fleet/ledger/internal/format/head"
+	"github.com/nuvola-fleet/ledger/internal/overload"
+)
+
+// forwardPut queues a Commit of org from another instance.
+func (s *script) forwardPut(org string) *delivery.Pending {
+	p := s.makeRequest(head.KindCommit, head.OperationPut, fmt.Sprintf("korgs/%s/%d", org, s.requestCount))
+	p.IsForwarded, p.Deadline = true, s.now.Add(2*time.Second)
+	return s.enqueueRequest(p)
+}
+
+func TestTenantCannotFillTheQueueOfAnOwner(t *testing.T) {
+	s := newScript(t)
+	for range maxTenantDemand / head.DemandUnitSize {
+		s.requireOpen(s.forwardPut("heavy"), false)
+	}
+	if refused := s.forwardPut("heavy").Result; refused.Code != head.CodeOverloaded || refused.Rejection.Key != "korgs/heavy/" {
+		t.Errorf("outcome=%+v, expected a refusal that names the tenant", refused.Outcome)
+	}
+	for index := range maxForwardedCount - maxTenantDemand/head.DemandUnitSize {
+		s.requireOpen(s.forwardPut(fmt.Sprint(index)), false)
+	}
+	if err := s.forwardPut("light").Err; !errors.Is(err, overload.ErrBacklog) {
+		t.Errorf("err=%v of a write beyond maxForwardedCount, expected ErrBacklog", err)
+	}
+}
+
+func TestBacklogRefusesOnlyItsDominantTenant(t *testing.T) {
+	for _, hasDominantTenant := range []bool{false, true} {
+		s := newScript(t)
+		for index := range 32 {
+			if hasDominantTenant {
+				index = 0
+			}
+			s.forwardPut(fmt.Sprint(index))
+		}
+		s.now = s.now.Add(time.Second)
+		if first, other := s.forwardPut("0"), s.forwardPut("other"); !first.IsFinished || other.IsFinished == hasDominantTenant {
+			t.Errorf("hasDominantTenant=%t: a queued tenant has IsFinished=%t, and another %t", hasDominantTenant, first.IsFinished, other.IsFinished)
+		}
+	}
+}
