@@ -15,6 +15,8 @@ const (
 	CauseContention DelayCause = "contention"
 	// CauseBusyPartition is other instances that write the same partition.
 	CauseBusyPartition DelayCause = "busy_partition"
+	// CauseBusyTenant is the other writes of the same tenant, which have more than their share of a partition.
+	CauseBusyTenant DelayCause = "busy_tenant"
 	// CauseSlowStore is store requests that fail, or take too long for the deadline.
 	CauseSlowStore DelayCause = "slow_store"
 	// CauseSlowMember is another instance in peer mode that answers late or is overloaded.

@@ -2,6 +2,7 @@ package admin
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -23,7 +24,7 @@ const (
 // A Finding is a measurement in an [Activity] that is far from normal.
 type Finding struct {
 	Cause ledger.DelayCause `json:"cause"`
-	// Subject is the Key of a conflict, the Name of an instance or the ID of a partition. It is empty if most instances are affected.
+	// Subject is the Key of a conflict, a tenant, the Name of an instance or the ID of a partition. It is empty if most instances are affected.
 	Subject string `json:"subject"`
 	Text    string `json:"text"`
 }
@@ -88,4 +89,15 @@ func getMedianDuration(instances []InstanceActivity, getMilliseconds func(Instan
 		return 0
 	}
 	return convertToDuration(values[(len(values)-1)/2])
+}
+
+// listTenantFindings returns a Finding for each tenant whose writes were refused, the most frequent first.
+func (s *activitySources) listTenantFindings() (findings []Finding) {
+	refusals := s.sum.Refusals
+	for _, prefix := range sortRows(slices.Collect(maps.Keys(refusals)), func(prefix string) (float64, string) { return refusals[prefix].GetRate(), prefix }) {
+		tenant := s.engine.DescribeKey(prefix).String()
+		findings = append(findings, Finding{ledger.CauseBusyTenant, tenant,
+			fmt.Sprintf("%.1f writes per second to %s are refused, because they exceed its share of a partition", refusals[prefix].GetRate(), tenant)})
+	}
+	return findings
 }

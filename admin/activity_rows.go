@@ -102,7 +102,7 @@ func (s *activitySources) summarizeActivity() Activity {
 		s.sum.AddCalls(&report.Calls)
 	}
 	a := Activity{Operations: s.listOperations(), Instances: s.listInstances(), Partitions: s.listPartitions(), Conflicts: s.listConflicts()}
-	a.Findings = listFindings(a)
+	a.Findings = slices.Insert(listFindings(a), 0, s.listTenantFindings()...)
 	return a
 }
 

@@ -35,6 +35,8 @@ type Calls struct {
 	Reads, Writes, Members Table
 	// Conflicts has the time that they have lost, by internal key.
 	Conflicts Table
+	// Refusals has those that have exceeded their share of a partition, by the key prefix of their tenant.
+	Refusals Table
 }
 
 // AddCalls adds other to c.
@@ -44,6 +46,7 @@ func (c *Calls) AddCalls(other *Calls) {
 	c.Writes.addTable(other.Writes)
 	c.Members.addTable(other.Members)
 	c.Conflicts.addTable(other.Conflicts)
+	c.Refusals.addTable(other.Refusals)
 }
 
 // Table has Events by name. The zero value is empty.

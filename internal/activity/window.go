@@ -57,6 +57,9 @@ func (w *window) addCall(call *Call, hasFailed bool) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	w.calls.Operations.addEvent(call.Operation, time.Since(call.StartedAt), hasFailed)
+	if tenant := call.Log.GetAttempts().RefusedTenant; tenant != "" {
+		w.calls.Refusals.addEvent(tenant, time.Since(call.StartedAt), hasFailed)
+	}
 	if conflictKey != "" {
 		delay := call.Log.GetConflictDelay(call.StartedAt)
 		w.calls.Conflicts.addEvent(conflictKey, delay, hasFailed)
@@ -87,7 +90,7 @@ func (w *window) takeEvents(duration time.Duration, runningCalls []*Call) (store
 	store, calls, w.store, w.calls = w.store, w.calls, Events{}, Calls{}
 	w.mutex.Unlock()
 	store.setWindow(duration)
-	for _, table := range []Table{calls.Operations, calls.Reads, calls.Writes, calls.Members, calls.Conflicts} {
+	for _, table := range []Table{calls.Operations, calls.Reads, calls.Writes, calls.Members, calls.Conflicts, calls.Refusals} {
 		for name, events := range table {
 			events.setWindow(duration)
 			table[name] = events

@@ -86,6 +86,9 @@ func (e *Engine) diagnoseCall(call observedCall, err error) (diagnosis, conditio
 func (e *Engine) explainDelay(call observedCall, err error) error {
 	if unknown, isUnknown := errors.AsType[*txn.UnknownOutcomeError](err); isUnknown && needsCause(unknown.Err) {
 		unknown.Err = e.newDelayError(call, unknown.Err)
+	} else if tenant, isRefused := errors.AsType[*failure.TenantError](err); isRefused && GetDelayCause(err) == "" {
+		call.RecordRefusal(tenant.Prefix)
+		return &failure.DelayError{Err: err, Cause: failure.CauseBusyTenant, Detail: fmt.Sprintf("the writes to %v exceed their share of it", e.DescribeKey(tenant.Prefix))}
 	} else if errors.Is(err, failure.ErrRetryable) && needsCause(err) {
 		return e.newDelayError(call, err)
 	}

@@ -119,6 +119,9 @@ func (c *call) explainOutcome(outcome head.Outcome) error {
 	switch {
 	case outcome.Code == head.CodeOverloaded:
 		c.Telemetry.CountEvent(telemetry.CommitOverloaded)
+		if rejection.Reason == head.ReasonTenantShare {
+			return &failure.TenantError{Prefix: rejection.Key}
+		}
 		return fmt.Errorf("%w: a partition is overloaded", failure.ErrRetryable)
 	case outcome.Code == head.CodeWrongRange:
 		return &retryError{cause: telemetry.RetrySplit}

@@ -15,11 +15,21 @@ type Cause string
 const (
 	CauseContention         Cause = "contention"
 	CauseBusyPartition      Cause = "busy_partition"
+	CauseBusyTenant         Cause = "busy_tenant"
 	CauseSlowStore          Cause = "slow_store"
 	CauseSlowMember         Cause = "slow_member"
 	CauseOverloadedInstance Cause = "overloaded_instance"
 	CauseOther              Cause = "other"
 )
+
+// TenantError is the ErrRetryable of a write whose tenant has more than its share of a partition.
+type TenantError struct {
+	// Prefix is the internal key prefix of the tenant.
+	Prefix string
+}
+
+func (e *TenantError) Error() string { return ErrRetryable.Error() + ": a partition is overloaded" }
+func (e *TenantError) Unwrap() error { return ErrRetryable }
 
 // DelayError adds its cause to a timeout or a refusal.
 type DelayError struct {

@@ -16,6 +16,8 @@ type Attempts struct {
 	Count int
 	// ConflictKey is the internal key of the last conflict, or "". It contains application data.
 	ConflictKey string
+	// RefusedTenant is the key prefix of the tenant whose share of a partition has ended the call, or "". It contains application data.
+	RefusedTenant string
 	// LostAt is when a conflict last ended an attempt, or zero.
 	LostAt time.Time
 }
@@ -39,6 +41,11 @@ func (l *StepLog) RecordLostAttempt(key string) {
 			l.attempts.LostAt = time.Now()
 		}
 	})
+}
+
+// RecordRefusal sets Attempts.RefusedTenant.
+func (l *StepLog) RecordRefusal(tenant string) {
+	l.updateLog(func() { l.attempts.RefusedTenant = tenant })
 }
 
 // BeginConflict is BeginStep for a wait for the other transactions on key, which is "" if unknown.

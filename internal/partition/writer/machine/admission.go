@@ -48,14 +48,14 @@ func (m *Machine) beginBusyPeriod(now time.Time) {
 // admitRequest queues p or refuses it. It refuses only writes, so that every transaction can end.
 func (m *Machine) admitRequest(now time.Time, view *delivery.View, p *delivery.Pending) {
 	switch isWrite, inject := len(p.Request.Writes) > 0, m.env.Settings.InjectBacklog; {
-	case isForwardedWrite(p) && m.exceedsTenantShare(p):
+	case isForwardedWrite(p) && m.isBehindLargeWrites(p):
 		p.SetOutcome(head.NewTenantRefusal(p.Request), view)
 	case isWrite && m.env.queuedCount.Load() >= maxQueuedCount:
 		p.SetOutcome(head.Outcome{Code: head.CodeOverloaded}, view)
 	case isForwardedWrite(p) && (m.env.forwardedCount.Load() >= maxForwardedCount || inject != nil && inject()):
 		p.SetError(overload.ErrBacklog)
-	case isWrite && m.isBehindBacklog(now, p) && !m.isBesideDominantTenant(p):
-		p.SetError(overload.ErrBacklog)
+	case isForwardedWrite(p) && m.exceedsTenantDemand(p), isWrite && m.isBehindBacklog(now, p) && !m.isBesideDominantTenant(p):
+		m.refuseForBacklog(view, p)
 	default:
 		m.queue = append(m.queue, p)
 		m.env.forwardedCount.Add(m.forwarded.addRequest(p))
@@ -64,12 +64,26 @@ func (m *Machine) admitRequest(now time.Time, view *delivery.View, p *delivery.P
 	}
 }
 
-// exceedsTenantShare reports whether the forwarded write p would wait behind too many of its own tenant: more than
-// maxTenantDemand, or, if it is large and has to wait for a flush, enough large ones to fill the head again.
-func (m *Machine) exceedsTenantShare(p *delivery.Pending) bool {
+// refuseForBacklog refuses the write p. Callers answer overload.ErrBacklog by throttling all their
+// writes to the head, so a tenant that dominates others gets an outcome instead, which takes it an Abort.
+func (m *Machine) refuseForBacklog(view *delivery.View, p *delivery.Pending) {
+	if _, found := m.forwarded.findDominantTenant(); found && len(m.forwarded.byTenant) > 1 && !m.isBesideDominantTenant(p) {
+		p.SetOutcome(head.NewTenantRefusal(p.Request), view)
+	} else {
+		p.SetError(overload.ErrBacklog)
+	}
+}
+
+// isBehindLargeWrites reports whether p is a large write that would wait for a flush, behind enough of its tenant to fill the head again.
+func (m *Machine) isBehindLargeWrites(p *delivery.Pending) bool {
+	return p.Request.GetSize() >= minLargeWriteSize && m.forwarded.byTenant[p.Request.GetTenant()].largeSize >= m.env.Settings.MaxHeadSize &&
+		m.view != nil && m.view.Head.IsOverloaded(p.Request, m.env.Settings)
+}
+
+// exceedsTenantDemand reports whether the other writes of p's tenant, large ones apart, have reached maxTenantDemand.
+func (m *Machine) exceedsTenantDemand(p *delivery.Pending) bool {
 	queued := m.forwarded.byTenant[p.Request.GetTenant()]
-	return queued.demand-queued.largeSize >= maxTenantDemand ||
-		queued.largeSize >= m.env.Settings.MaxHeadSize && p.Request.GetSize() >= minLargeWriteSize && m.view != nil && m.view.Head.IsOverloaded(p.Request, m.env.Settings)
+	return queued.demand-queued.largeSize >= maxTenantDemand
 }
 
 // isBesideDominantTenant reports whether most of the queue belongs to another tenant than the write p. Only that one is then refused.

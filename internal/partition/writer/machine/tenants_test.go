@@ -23,10 +23,14 @@ func TestTenantCannotFillTheQueueOfAnOwner(t *testing.T) {
 	for range maxTenantDemand / head.DemandUnitSize {
 		s.requireOpen(s.forwardPut("heavy"), false)
 	}
+	if err := s.forwardPut("heavy").Err; !errors.Is(err, overload.ErrBacklog) {
+		t.Errorf("err=%v of the only tenant, expected ErrBacklog", err)
+	}
+	s.requireOpen(s.forwardPut("light"), false)
 	if refused := s.forwardPut("heavy").Result; refused.Code != head.CodeOverloaded || refused.Rejection.Key != "korgs/heavy/" {
 		t.Errorf("outcome=%+v, expected a refusal that names the tenant", refused.Outcome)
 	}
-	for index := range maxForwardedCount - maxTenantDemand/head.DemandUnitSize {
+	for index := range maxForwardedCount - maxTenantDemand/head.DemandUnitSize - 1 {
 		s.requireOpen(s.forwardPut(fmt.Sprint(index)), false)
 	}
 	if err := s.forwardPut("light").Err; !errors.Is(err, overload.ErrBacklog) {
