@@ -88,7 +88,7 @@ func (e *Engine) explainDelay(call observedCall, err error) error {
 		unknown.Err = e.newDelayError(call, unknown.Err)
 	} else if tenant, isRefused := errors.AsType[*failure.TenantError](err); isRefused && GetDelayCause(err) == "" {
 		call.RecordRefusal(tenant.Prefix)
-		return &failure.DelayError{Err: err, Cause: failure.CauseBusyTenant, Detail: fmt.Sprintf("the writes to %v exceed their share of it", e.DescribeKey(tenant.Prefix))}
+		return &failure.DelayError{Err: err, Cause: failure.CauseBusyTenant, Detail: fmt.Sprintf("the writes to %v exceed their share of that partition", e.DescribeKey(tenant.Prefix))}
 	} else if errors.Is(err, failure.ErrRetryable) && needsCause(err) {
 		return e.newDelayError(call, err)
 	}

@@ -79,7 +79,7 @@ func (c *Conditions) AdvanceWindow(h *head.Head) (head.Window, uint64) {
 // delaysOtherTenants reports whether large transactions or one tenant dominate h.
 func (c *Conditions) delaysOtherTenants(h *head.Head, rate float64) bool {
 	transactions := c.listTransactions(h)
-	return c.refusesLargeWrites(h) || getMeanDemand(h, transactions) > bulkDemand || len(c.encloseHeavyTenant(h, transactions, rate)) > 0
+	return c.refusesLargeWrites(h) || getMeanDemand(h, transactions) > bulkDemand || len(c.findHeavyTenant(h, transactions, rate).bounds) > 0
 }
 
 // CountOwnedHeads returns the count of heads into which owners split a range that takes rate requests per second.
@@ -95,10 +95,10 @@ func roundDemand(demand float64, revision uint64) uint64 {
 
 // decideSplit sets the separators of next, and the credit that delays the following step. Without credit, the split is due.
 func (c *Conditions) decideSplit(next *head.Window, s splitter) {
-	bounds := c.encloseHeavyTenant(s.head, s.transactions, s.rate)
+	tenant := c.findHeavyTenant(s.head, s.transactions, s.rate)
 	if proposed := s.head.Load.Separators; len(proposed) > 0 && s.head.Load.Credit > 0 {
-		if next.Separators = s.confirmSeparators(proposed); len(bounds) > 0 {
-			next.Separators = s.addTenantBounds(next.Separators, bounds)
+		if next.Separators = s.confirmSeparators(proposed); len(tenant.bounds) > 0 {
+			next.Separators = s.isolateTenant(tenant, next.Separators)
 			return
 		}
 		if count := len(next.Separators); count == len(proposed) || count > 0 && !s.mayHaveMoved(proposed) {
@@ -107,7 +107,7 @@ func (c *Conditions) decideSplit(next *head.Window, s splitter) {
 		}
 		next.Generation++
 	} else {
-		next.Separators = s.addTenantBounds(s.proposeSeparators(), bounds)
+		next.Separators = s.isolateTenant(tenant, s.proposeSeparators())
 	}
 	// The delay grows until it exceeds the time by which ascending keys arrive out of order.
 	windowCount := 2.0

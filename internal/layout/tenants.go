@@ -7,12 +7,18 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
 )
 
-// encloseHeavyTenant returns the separators between a tenant that saturates the owned head h, and the other tenants of transactions.
+// heavyTenant is a tenant that saturates a head, and the separators between it and the other tenants there.
+type heavyTenant struct {
+	keys   keyrange.Range
+	bounds []string
+}
+
+// findHeavyTenant judges the owned head h by the sample transactions.
 // The cost of a plan weighs operations by their rate, so it would keep a few of those behind the many of that tenant.
-func (c *Conditions) encloseHeavyTenant(h *head.Head, transactions []*transaction, rate float64) []string {
+func (c *Conditions) findHeavyTenant(h *head.Head, transactions []*transaction, rate float64) heavyTenant {
 	const minLargeShare = 1.0 / 3
 	if !c.HasOwners {
-		return nil
+		return heavyTenant{}
 	}
 	demands, heaviest, totalDemand := map[string]float64{}, "", 0.0
 	for _, sampled := range transactions {
@@ -23,25 +29,28 @@ func (c *Conditions) encloseHeavyTenant(h *head.Head, transactions []*transactio
 	}
 	share := demands[heaviest] / max(totalDemand, 1)
 	if share*rate <= saturationRatio*c.Settings.TargetDemand && (share < minLargeShare || !c.refusesLargeWrites(h)) {
-		return nil
+		return heavyTenant{}
 	}
 	keys := keyrange.ForPrefix(heaviest)
-	return slices.DeleteFunc(h.EncloseSpan(keys), func(separator string) bool {
+	return heavyTenant{keys, slices.DeleteFunc(h.EncloseSpan(keys), func(separator string) bool {
 		return !slices.ContainsFunc(transactions, func(other *transaction) bool {
 			return !slices.ContainsFunc(other.Keys, keys.ContainsKey) &&
 				(separator == keys.Start && other.Keys[0] < separator || separator == keys.End && other.Keys[len(other.Keys)-1] >= separator)
 		})
-	})
+	})}
 }
 
-// addTenantBounds returns separators with bounds, the result of encloseHeavyTenant. It omits each separator
-// that no sampled key divides from one of bounds, because the piece between them would be idle.
-func (s splitter) addTenantBounds(separators, bounds []string) []string {
+// isolateTenant returns the bounds of tenant, with those of separators that divide its sampled keys. It returns separators if there are
+// no bounds. The other tenants' heads decide for themselves afterwards: this one's capacity and load say nothing about theirs.
+func (s splitter) isolateTenant(tenant heavyTenant, separators []string) []string {
+	if len(tenant.bounds) == 0 {
+		return separators
+	}
+	hasKeyIn := func(keys keyrange.Range) bool {
+		return slices.ContainsFunc(s.transactions, func(sampled *transaction) bool { return slices.ContainsFunc(sampled.Keys, keys.ContainsKey) })
+	}
 	separators = slices.DeleteFunc(slices.Clone(separators), func(separator string) bool {
-		return slices.ContainsFunc(bounds, func(bound string) bool {
-			between := keyrange.Range{Start: min(bound, separator), End: max(bound, separator)}
-			return !slices.ContainsFunc(s.transactions, func(sampled *transaction) bool { return slices.ContainsFunc(sampled.Keys, between.ContainsKey) })
-		})
+		return !hasKeyIn(keyrange.Range{Start: tenant.keys.Start, End: separator}) || !hasKeyIn(keyrange.Range{Start: separator, End: tenant.keys.End})
 	})
-	return slices.Sorted(slices.Values(append(separators, bounds...)))
+	return slices.Sorted(slices.Values(append(separators, tenant.bounds...)))
 }
