@@ -96,6 +96,21 @@ var ownerMutations = []Mutation{
 	{"owner-partial-view-reports-omitted-status-as-pending", "internal/format/head", "TestPartialViewMatchesItsHead", []Edit{
 		{partialViewFile, `if !v.HasStatusOf(attempt) {`, `if false {`},
 	}},
+	{"index-lacks-new-result", heads, "TestLookupIndexChangesNoOutcome", []Edit{
+		{"internal/format/head/status.go", `h.index.addRecord(recordResult, result.RequestID)`, ``},
+	}},
+	{"index-lacks-new-status", heads, "TestLookupIndexChangesNoOutcome", []Edit{
+		{"internal/format/head/status.go", `h.index.addRecord(recordStatus, foldID(status.ID))`, ``},
+	}},
+	{"index-lacks-new-intent", heads, "TestLookupIndexChangesNoOutcome", []Edit{
+		{"internal/format/head/intent.go", `h.index.addIntent(in)`, ``},
+	}},
+	{"index-separates-append-from-its-keys", heads, "TestLookupIndexChangesNoOutcome", []Edit{
+		{"internal/format/head/lookup_index.go", `xxhash.Sum64String(prefix)`, `xxhash.Sum64String(key + prefix[:0])`},
+	}},
+	{"index-outlasts-merge", heads, "TestMergedHeadFindsRecordsOfAbsorbedOne", []Edit{
+		{"internal/format/head/merge.go", `h.index = nil //`, `//`},
+	}},
 	{"owner-partial-view-hides-omitted-append", "internal/format/head", "TestPartialViewMatchesItsHead", []Edit{
 		{partialViewFile, `getAppendRange(write.Key, 0).End`, `write.Key`},
 	}},

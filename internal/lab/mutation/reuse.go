@@ -31,4 +31,7 @@ var reuseMutations = []Mutation{
 	{"reuse-sweeps-entry-of-other-head", scenarios, "TestStaleSweepOfMergedHeadKeepsObjectThatAbsorberReuses", []Edit{
 		{"internal/partition/sweep/sweep.go", `ids[index].Head == head.GetID(p.view.Keys.Start)`, `true`},
 	}},
+	{"created-spare-is-not-listed-as-garbage", scenarios, "TestFlushAfterBacklogReservesNoNames", []Edit{
+		{installFile, `slices.Concat(replaced, created)`, `replaced`},
+	}},
 }
