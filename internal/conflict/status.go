@@ -48,6 +48,7 @@ func NewResolver(manager *partition.Manager) *Resolver {
 	r.finalStatuses, _ = lru.New[head.Attempt, head.Status](finalStatusCacheSize) // Fails only for a size below 1.
 	r.waitStarts, _ = lru.New[leaseID, time.Time](finalStatusCacheSize)
 	manager.OnHeadLoaded = r.noticeExpiredIntents
+	manager.Appends.ComputeBound = r.computeSharedBound
 	manager.OnFinalStatus = func(status head.Status) { r.RememberStatus(status) }
 	return r
 }

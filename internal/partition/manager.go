@@ -41,6 +41,7 @@ type Manager struct {
 	Watcher     Watcher
 	Turns       Turns
 	Barriers    Barriers
+	Appends     AppendBounds
 	// Peers is nil in store-only mode.
 	Peers *peer.Service
 	// OnFinalStatus sees the final statuses that peers report. It must be set before JoinPeers.
@@ -67,6 +68,7 @@ func NewManager(client *storeio.Client, dir *directory.Directory) *Manager {
 		Oracle: oracle.NewOracle(client, dir.Names),
 	}
 	m.Planner, m.Prefetcher, m.Watcher, m.Turns, m.Barriers = Planner{m}, Prefetcher{m}, Watcher{m}, Turns{m}, Barriers{m}
+	m.Appends = AppendBounds{manager: m, rounds: delivery.NewFetches[uint64](m.Tasks, m.GetSequence)}
 	m.heads = cache.NewHeads(client, dir.Names, headBudget, routeHost{m})
 	m.heads.LendSpace(m.Objects.BorrowCacheSpace)
 	cache.FollowMemoryLimit(m.Tasks.GetContext(), m.Settings.CacheSize, m.GetCacheSize, m.setCacheBudget)
@@ -90,6 +92,7 @@ func (m *Manager) JoinPeers() {
 		m.Writers.ServePeers(m.Peers)
 		m.Maintenance.ServePeers(m.Peers)
 		m.Peers.HandleMethod(peer.MethodPrefetchHead, "prefetch_head", m.Prefetcher.servePrefetch)
+		m.Peers.HandleMethod(methodBoundAppends, "peer.bound_appends", m.Appends.serveBound)
 		m.Peers.ServeTurns(m.turns)
 		m.Peers.Start()
 	}

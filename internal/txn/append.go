@@ -6,21 +6,27 @@ import (
 
 	"github.com/nuvola-fleet/ledger/internal/base/background"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
-	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
+	"github.com/nuvola-fleet/ledger/internal/partition"
 )
 
 func isAppend(write head.Write) bool { return write.Operation == head.OperationAppend }
 
+// plannedAppend is an append, and the view of its head in the plan.
+type plannedAppend struct {
+	head.Write
+	view *partition.View
+}
+
 // selectAppends returns one append per prefix.
-func selectAppends(parts ...*part) (appends []head.Write) {
+func selectAppends(parts ...*part) (appends []plannedAppend) {
 	for _, p := range parts {
 		for _, write := range p.writes {
 			if isAppend(write) {
-				appends = append(appends, write)
+				appends = append(appends, plannedAppend{write, p.view})
 			}
 		}
 	}
-	return slices.CompactFunc(appends, func(first, second head.Write) bool { return first.Key == second.Key })
+	return slices.CompactFunc(appends, func(first, second plannedAppend) bool { return first.Key == second.Key })
 }
 
 // prepareCommit returns the Commit of p. If its head would reject an append, because
@@ -28,7 +34,7 @@ func selectAppends(parts ...*part) (appends []head.Write) {
 func (a *attempt) prepareCommit(ctx context.Context, p *part) (*head.Request, error) {
 	request, err := a.newRequest(ctx, head.KindCommit, p, a.owner.BaseRevision)
 	appends := selectAppends(p)
-	hasOtherAppender := func(write head.Write) bool { return len(p.view.GetRemoteAppenders(write.Key, a.owner.ID)) > 0 }
+	hasOtherAppender := func(write plannedAppend) bool { return len(p.view.GetRemoteAppenders(write.Key, a.owner.ID)) > 0 }
 	if err != nil || a.conditional != nil || !a.call.ordersAppends && !slices.ContainsFunc(appends, hasOtherAppender) {
 		return request, err
 	}
@@ -53,14 +59,8 @@ func (a *attempt) prewriteAndOrderAppends(ctx context.Context, parts []*part) er
 
 // followCommittedAppends raises minTimestamp above the appends to the prefix of
 // write that had committed when the call began.
-func (a *attempt) followCommittedAppends(ctx context.Context, write *head.Write) error {
-	view, err := a.partitions.LoadExtent(ctx, head.Extent{Keys: keyrange.ForPrefix(write.GetRoutingKey())}, a.call.freshness)
-	if err != nil {
-		return err
-	}
-	// view can be later than the prewrite, and have resolved an intent since.
-	a.minTimestamp.RaiseValue(view.MaxCommitTimestamp + 1)
-	bound, err := a.resolver.BoundCommitTimestamps(ctx, view.GetRemoteAppenders(write.Key, a.owner.ID), a.call.freshness)
+func (a *attempt) followCommittedAppends(ctx context.Context, write *plannedAppend) error {
+	bound, err := a.resolver.BoundAppends(ctx, write.view, &write.Write, a.owner.ID, a.call.freshness)
 	a.minTimestamp.RaiseValue(bound + 1)
 	return err
 }

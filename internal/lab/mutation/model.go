@@ -23,6 +23,9 @@ var modelMutations = []Mutation{
 	{"prewrite-ignores-committed-appends", scenarios, "TestAppendSortsAfterAcknowledgedAppend", []Edit{
 		{"internal/txn/append.go", `a.minTimestamp.RaiseValue(bound + 1)`, `_ = bound`},
 	}},
+	{"shared-append-bound-uses-earlier-revision", scenarios, "TestOwnerBoundsCommittedAppendsOfBusyLog", []Edit{
+		{"internal/conflict/bound.go", `view, err = r.loadAppenders(ctx, prefix, freshness)`, `view, err = r.loadAppenders(ctx, prefix, partition.Freshness{})`},
+	}},
 	{"skip-push", scenarios, "TestSnapshotPushesPendingWriter", []Edit{
 		{"internal/conflict/status.go", `|| view.Clock >= timestamp {`, `|| true {`},
 	}},
