@@ -54,7 +54,7 @@ func (m *Machine) admitRequest(now time.Time, view *delivery.View, p *delivery.P
 		p.SetOutcome(head.Outcome{Code: head.CodeOverloaded}, view)
 	case isForwardedWrite(p) && (m.env.forwardedCount.Load() >= maxForwardedCount || inject != nil && inject()):
 		p.SetError(overload.ErrBacklog)
-	case isForwardedWrite(p) && m.exceedsTenantDemand(p), isWrite && m.isBehindBacklog(now, p) && !m.isBesideDominantTenant(p):
+	case isForwardedWrite(p) && m.exceedsTenantDemand(p), isWrite && m.isBehindBacklog(now, p) && !m.mayPassBacklog(now, p):
 		m.refuseForBacklog(view, p)
 	default:
 		m.queue = append(m.queue, p)
@@ -67,7 +67,7 @@ func (m *Machine) admitRequest(now time.Time, view *delivery.View, p *delivery.P
 // refuseForBacklog refuses the write p. Callers answer overload.ErrBacklog by throttling all their
 // writes to the head, so a tenant that dominates others gets an outcome instead, which takes it an Abort.
 func (m *Machine) refuseForBacklog(view *delivery.View, p *delivery.Pending) {
-	if _, found := m.forwarded.findDominantTenant(); found && len(m.forwarded.byTenant) > 1 && !m.isBesideDominantTenant(p) {
+	if dominant, found := m.forwarded.findDominantTenant(); found && len(m.forwarded.byTenant) > 1 && dominant == p.Request.GetTenant() {
 		p.SetOutcome(head.NewTenantRefusal(p.Request), view)
 	} else {
 		p.SetError(overload.ErrBacklog)
@@ -86,10 +86,10 @@ func (m *Machine) exceedsTenantDemand(p *delivery.Pending) bool {
 	return queued.demand-queued.largeSize >= maxTenantDemand
 }
 
-// isBesideDominantTenant reports whether most of the queue belongs to another tenant than the write p. Only that one is then refused.
-func (m *Machine) isBesideDominantTenant(p *delivery.Pending) bool {
+// mayPassBacklog reports whether most of the queue belongs to another tenant than the write p, and the head still serves writes.
+func (m *Machine) mayPassBacklog(now time.Time, p *delivery.Pending) bool {
 	dominant, found := m.forwarded.findDominantTenant()
-	return found && dominant != p.Request.GetTenant()
+	return found && dominant != p.Request.GetTenant() && now.Sub(m.forwarded.servedAt) < m.env.getDelay(policy.OverloadTimeout)/2
 }
 
 // isBehindBacklog reports whether the new write p would wait too long behind the queue.

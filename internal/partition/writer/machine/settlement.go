@@ -27,7 +27,9 @@ func (m *Machine) settleRequests(now time.Time, view *delivery.View, requests []
 			p.HasWaitedForKeys = true
 			blocked = append(blocked, p)
 		case outcome.Code != head.CodeNotApplied:
-			p.SetOutcome(outcome, view)
+			if p.SetOutcome(outcome, view); isForwardedWrite(p) {
+				m.forwarded.servedAt = now
+			}
 		case now.Sub(p.EnqueuedAt) > overloadTimeout && view.Head.IsOverloaded(p.Request, m.env.Settings):
 			p.SetOutcome(view.Head.NewSpaceRefusal(p.Request, m.env.Settings), view)
 		case p.Request.Kind == head.KindResolve:

@@ -1,6 +1,8 @@
 package machine
 
 import (
+	"time"
+
 	"github.com/nuvola-fleet/ledger/internal/delivery"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
 )
@@ -19,6 +21,8 @@ type tenantQueues struct {
 	total    tenantQueue
 	// count includes the writes that wait for their keys.
 	count int64
+	// servedAt is when a stored revision last settled one of the writes, or zero.
+	servedAt time.Time
 }
 
 func isForwardedWrite(p *delivery.Pending) bool { return p.IsForwarded && len(p.Request.Writes) > 0 }

@@ -38,18 +38,23 @@ func TestTenantCannotFillTheQueueOfAnOwner(t *testing.T) {
 	}
 }
 
-func TestBacklogRefusesOnlyItsDominantTenant(t *testing.T) {
-	for _, hasDominantTenant := range []bool{false, true} {
+func TestBacklogRefusesOnlyItsDominantTenantWhileItServesWrites(t *testing.T) {
+	for _, test := range []struct{ hasDominantTenant, isServing bool }{{true, true}, {true, false}, {false, true}} {
 		s := newScript(t)
+		served := s.forwardPut("served")
+		s.requirePut(served)
 		for index := range 32 {
-			if hasDominantTenant {
+			if test.hasDominantTenant {
 				index = 0
 			}
 			s.forwardPut(fmt.Sprint(index))
 		}
-		s.now = s.now.Add(time.Second)
-		if first, other := s.forwardPut("0"), s.forwardPut("other"); !first.IsFinished || other.IsFinished == hasDominantTenant {
-			t.Errorf("hasDominantTenant=%t: a queued tenant has IsFinished=%t, and another %t", hasDominantTenant, first.IsFinished, other.IsFinished)
+		if s.now = s.now.Add(time.Second); test.isServing {
+			s.completePut(served)
+			s.runUntilBlocked()
+		}
+		if other, queued := s.forwardPut("other"), s.forwardPut("0"); !queued.IsFinished || other.IsFinished == (test.hasDominantTenant && test.isServing) {
+			t.Errorf("%+v: a queued tenant has IsFinished=%t, and another %t", test, queued.IsFinished, other.IsFinished)
 		}
 	}
 }
