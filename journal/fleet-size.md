@@ -36,3 +36,9 @@ A new store-only instance, in virtual time with round trips of 50 ms and one key
 Their allocations are linear too. A backup allocates 0.9 MB per partition.
 
 **Wrong guess.** The first measurement showed 40 times the allocations for four times the partitions. Its setup had split the last head again and again, and each new head inherited the results of all earlier splits.
+
+## The benchmark's own exchanges
+
+After its window, each machine of a run sends each other one a message, four times. With 400 machines that was 159,600 objects per exchange, each polled every 100 ms. One exchange took over 30 s, so the final check timed out.
+The machines now form a grid, and a message takes two hops: 15,200 objects. A lost machine also loses the messages that it would pass on, but the check is incomplete without it anyway.
+A message from each machine to a single one would take fewer objects, and would pass 3 million transactions through it.

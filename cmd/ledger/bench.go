@@ -87,7 +87,7 @@ func printBenchReport(command *cobra.Command, result *report.Report, isJSON bool
 	} else {
 		_, err = fmt.Fprint(command.OutOrStdout(), result.FormatText())
 	}
-	return errors.Join(err, getViolationError(result))
+	return errors.Join(err, result.GetFailure())
 }
 
 // runBenchmark runs a benchmark and writes every interval-th second to progress.
@@ -105,13 +105,6 @@ func runBenchmark(command *cobra.Command, options *bench.Options, progress io.Wr
 		return nil, errors.New("interrupted")
 	}
 	return result, err
-}
-
-func getViolationError(result *report.Report) error {
-	if result.Violations > 0 {
-		return fmt.Errorf("%d violations, the first: %s", result.Violations, result.ViolationSamples[0])
-	}
-	return nil
 }
 
 // benchReporter prints the progress of a benchmark.

@@ -62,7 +62,7 @@ func runDemo(command *cobra.Command, usesPeers, usesReadLeases bool) error {
 	}
 	_, _ = fmt.Fprintf(output, demoTableCaption, options.Duration)
 	_, _ = fmt.Fprint(output, result.FormatOperations())
-	if err := getViolationError(result); err != nil {
+	if err := result.GetFailure(); err != nil {
 		_, _ = fmt.Fprint(output, "\nFAILED. ", result.FormatViolations())
 		return err
 	}

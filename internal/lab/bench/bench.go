@@ -80,7 +80,7 @@ func runWorkload(ctx context.Context, options *Options, w workload, p platform, 
 		return nil, ctx.Err()
 	} else if err != nil {
 		// The measurements are still of use, and the other machines wait for them.
-		d.recorder.RecordViolation("the final check did not finish on machine %d: %v", options.MachineIndex, err)
+		d.recorder.RecordCheckError(fmt.Sprintf("machine %d: %v", options.MachineIndex, err))
 	}
 	d.reportStep("Merging the results")
 	d.sendResult(ctx, topicChecked)

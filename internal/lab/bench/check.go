@@ -39,8 +39,8 @@ func (d *driver) runFinalCheck(ctx context.Context, w workload) error {
 	}
 	d.reportStep("Exchanging %d transactions", len(d.attempts.byID))
 	ownAttempts := slices.Collect(maps.Values(d.attempts.byID))
-	attempts := d.exchangeAttempts(ctx, "attempts", ownAttempts, d.getChecker)
-	d.hasAllAttempts = len(d.machines) == d.options.MachineCount
+	var attempts []*attempt
+	attempts, d.hasAllAttempts = d.exchangeAttempts(ctx, "attempts", ownAttempts, d.getChecker)
 	d.confirmSlugs(ctx, ownAttempts, attempts)
 	d.reportStep("Checking %d transactions against the database", len(attempts))
 	if verifyIndexes := w.getShape(d.options).verifyIndexes; verifyIndexes != nil && d.options.MachineIndex == 0 {

@@ -52,8 +52,8 @@ func TestVirtual(t *testing.T) {
 	result := runVirtual(t, *virtualOptions, printingReporter{operationNames}, func(c *virtualCluster) { c.profiled.tick = *virtualTick })
 	fmt.Print(result.FormatText())
 	writeReport(t, result)
-	if result.Violations != 0 {
-		t.Errorf("violations=%d, expected 0", result.Violations)
+	if err := result.GetFailure(); err != nil {
+		t.Error(err)
 	}
 }
 

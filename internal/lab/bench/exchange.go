@@ -95,8 +95,12 @@ func readMessage[Value any](ctx context.Context, d *driver, topic string, sender
 
 // receiveMessage waits for the value that a machine sends for topic.
 func receiveMessage[Value any](ctx context.Context, d *driver, topic string, sender int) (Value, error) {
+	return pollMessage[Value](ctx, d, topic, sender, exchangePollInterval)
+}
+
+func pollMessage[Value any](ctx context.Context, d *driver, topic string, sender int, interval time.Duration) (Value, error) {
 	value, err := readMessage[Value](ctx, d, topic, sender)
-	for errors.Is(err, objectstore.ErrNotFound) && sleepFor(ctx, exchangePollInterval) {
+	for errors.Is(err, objectstore.ErrNotFound) && sleepFor(ctx, interval) {
 		value, err = readMessage[Value](ctx, d, topic, sender)
 	}
 	if err != nil {
@@ -111,12 +115,14 @@ func receiveMessages[Value any](ctx context.Context, d *driver, topic string, se
 	values := map[int]Value{}
 	var mutex sync.Mutex
 	var group sync.WaitGroup
+	const maxIntervalFactor = 4 // Hundreds of machines may each be polling dozens.
+	interval := exchangePollInterval * time.Duration(min(1+len(senders)/maxIntervalFactor, maxIntervalFactor))
 	for _, sender := range senders {
 		if sender == d.options.MachineIndex {
 			continue
 		}
 		group.Go(func() {
-			if value, err := receiveMessage[Value](ctx, d, topic, sender); err == nil {
+			if value, err := pollMessage[Value](ctx, d, topic, sender, interval); err == nil {
 				mutex.Lock()
 				defer mutex.Unlock()
 				values[sender] = value

@@ -60,7 +60,7 @@ func TestGeneratedSeeds(t *testing.T) {
 			defer mutex.Unlock()
 			writeReport(t, result)
 			var failures []string
-			if result.Violations > 0 {
+			if result.GetFailure() != nil {
 				failures = append(failures, fmt.Sprintf("VIOLATION %.300q", result.ViolationSamples[0]))
 				failureCounts["violations"]++
 			}

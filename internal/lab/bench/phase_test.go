@@ -102,8 +102,8 @@ func TestPhasesHaveTheirOwnLoadFaultsAndFigures(t *testing.T) {
 	if err != nil || !merged.IsCheckComplete || !reflect.DeepEqual(merged.Operations, result.Operations) {
 		t.Errorf("err=%v merged=%+v, expected the report of the run", err, merged)
 	}
-	if partial, err := MergeResultFiles(paths[1:]); err != nil || partial.IsCheckComplete || partial.Violations != 1 {
-		t.Errorf("err=%v partial=%+v, expected an incomplete check as the only violation", err, partial)
+	if partial, err := MergeResultFiles(paths[1:]); err != nil || partial.IsCheckComplete || partial.Violations != 0 || partial.GetFailure() == nil {
+		t.Errorf("err=%v partial=%+v, expected an incomplete check as the only failure", err, partial)
 	}
 	if _, err := MergeResultFiles([]string{paths[0], paths[0]}); err == nil {
 		t.Error("merging one file twice succeeded")
@@ -118,12 +118,12 @@ func TestRunContinuesWithoutALostMachine(t *testing.T) {
 		startTime := time.Now()
 		c.isCutOff = func(machineIndex int) bool { return machineIndex == 1 && time.Since(startTime) > 7*time.Second }
 	})
-	if phase := result.Phases[0]; result.IsCheckComplete || result.Violations != 1 || result.Totals[report.SumCheckedTransactions] == 0 ||
+	if phase := result.Phases[0]; result.IsCheckComplete || result.Violations != 0 || result.GetFailure() == nil || result.Totals[report.SumCheckedTransactions] == 0 ||
 		phase.MeasuredMachineCount != 2 || phase.BillSource != report.BillSourceInstances || phase.Operations["publish"].Count == 0 {
 		t.Errorf("expected the figures of two machines, and an incomplete check as the only violation:\n%s", result.FormatText())
 	}
 	merged, err := MergeResultFiles(findResultFiles(t, options))
-	if err != nil || merged.IsCheckComplete || merged.Violations == 0 || merged.Phases[0].MeasuredMachineCount != 3 {
+	if err != nil || merged.IsCheckComplete || merged.GetFailure() == nil || merged.Phases[0].MeasuredMachineCount != 3 {
 		t.Errorf("err=%v merged=%+v, expected the figures of three machines and an incomplete check", err, merged)
 	}
 }

@@ -26,7 +26,7 @@ func (d *driver) confirmSlugs(ctx context.Context, own, checked []*attempt) {
 			claims = append(claims, &attempt{ID: a.ID, Group: a.Group, Slug: a.Slug})
 		}
 	}
-	claims = d.exchangeAttempts(ctx, "claims", claims, func(a *attempt) int {
+	claims, _ = d.exchangeAttempts(ctx, "claims", claims, func(a *attempt) int {
 		receiver, _ := bits.Mul64(a.Slug, uint64(d.options.MachineCount))
 		return int(receiver)
 	})
@@ -44,7 +44,8 @@ func (d *driver) confirmSlugs(ctx context.Context, own, checked []*attempt) {
 		return nil
 	})
 	timestamps := map[dataset.ID]uint64{}
-	for _, claim := range d.exchangeAttempts(ctx, "owners", claims, d.getChecker) {
+	claims, _ = d.exchangeAttempts(ctx, "owners", claims, d.getChecker)
+	for _, claim := range claims {
 		timestamps[claim.ID] = claim.SlugTimestamp
 	}
 	for _, a := range checked {

@@ -30,7 +30,7 @@ func newTestOptions(workload string) Options {
 
 func checkNoViolations(t *testing.T, result *report.Report) {
 	t.Helper()
-	if result.Violations != 0 || result.Totals[report.SumCheckedTransactions] == 0 && result.Operations["read"].Count == 0 {
+	if result.GetFailure() != nil || result.Totals[report.SumCheckedTransactions] == 0 && result.Operations["read"].Count == 0 {
 		t.Errorf("expected checked operations and no violations:\n%s", result.FormatText())
 	}
 }

@@ -74,6 +74,8 @@ type Measurements struct {
 	// CheckedCount counts the transactions of the final check, and CheckedMachineCount
 	// the machines that checked their whole share against the attempts of all machines.
 	CheckedCount, CheckedMachineCount int
+	// CheckError is why the final check has not finished on one of the machines.
+	CheckError string
 }
 
 // AddMeasurements merges the result of another machine into m. It omits the
@@ -105,6 +107,7 @@ func (m *Measurements) AddMeasurements(other *Measurements) {
 		m.ErrorSamples[name] = cmp.Or(m.ErrorSamples[name], text)
 	}
 	m.addViolations(other.ViolationCount, other.ViolationSamples...)
+	m.CheckError = cmp.Or(m.CheckError, other.CheckError)
 	m.CheckedCount += other.CheckedCount
 	m.CheckedMachineCount += other.CheckedMachineCount
 }

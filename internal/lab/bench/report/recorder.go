@@ -115,6 +115,13 @@ func (r *Recorder) RecordViolation(format string, arguments ...any) {
 	r.data.addViolations(1, fmt.Sprintf(format, arguments...))
 }
 
+// RecordCheckError notes why the final check has not finished on this machine.
+func (r *Recorder) RecordCheckError(description string) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.data.CheckError = description
+}
+
 // RecordFirstRead adds the time from the start of an instance to its first answer.
 func (r *Recorder) RecordFirstRead(latency time.Duration) {
 	r.mutex.Lock()

@@ -1,6 +1,7 @@
 package report
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"math"
@@ -117,6 +118,7 @@ const BillSourceStore, BillSourceInstances BillSource = "store", "instances"
 type Report struct {
 	Settings
 	IsCheckComplete  bool     `json:"is_check_complete"`
+	CheckError       string   `json:"check_error,omitempty"`
 	ViolationSamples []string `json:"violation_samples,omitempty"`
 	Violations       int      `json:"violations"`
 	Figures
@@ -129,21 +131,32 @@ type Report struct {
 }
 
 // SummarizeMeasurements computes the report of a run and compares its window
-// with targets. An incomplete final check counts as a violation.
+// with targets.
 func SummarizeMeasurements(settings Settings, m *Measurements, targets []Target) *Report {
 	r := &Report{
 		Settings: settings, IsCheckComplete: m.CheckedMachineCount == settings.MachineCount,
 		Violations: m.ViolationCount, ViolationSamples: slices.Clone(m.ViolationSamples), ErrorSamples: m.ErrorSamples,
 	}
 	if !r.IsCheckComplete {
-		r.AddViolation(fmt.Sprintf("the final check is incomplete: %d of %d machines checked their whole share",
-			m.CheckedMachineCount, settings.MachineCount))
+		r.CheckError = fmt.Sprintf("the final check is incomplete: %d of %d machines checked their whole share (%s)",
+			m.CheckedMachineCount, settings.MachineCount, cmp.Or(m.CheckError, "a machine is missing"))
 	}
 	for index := range m.Timeline {
 		r.Timeline = append(r.Timeline, m.Timeline[index].summarizeSecond(index))
 	}
 	r.summarizePeriod(m.getWindow(), targets)
 	return r
+}
+
+// GetFailure returns nil if the final check is complete, and the run has no violation.
+func (r *Report) GetFailure() error {
+	switch {
+	case r.Violations > 0:
+		return fmt.Errorf("%d violations, the first: %s", r.Violations, r.ViolationSamples[0])
+	case !r.IsCheckComplete:
+		return fmt.Errorf("0 violations, but %s", r.CheckError)
+	}
+	return nil
 }
 
 // AddViolation adds a reason for which the run fails.

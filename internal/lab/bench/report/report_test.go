@@ -88,7 +88,7 @@ func TestMergedMachinesEqualOneMachine(t *testing.T) {
 	sum.AddMeasurements(&decoded)
 	merged, expected := SummarizeMeasurements(testSettings, sum, nil), SummarizeMeasurements(testSettings, endRun(whole, nil), nil)
 	// Only the number of machines may differ.
-	merged.MeasuredMachineCount, merged.IsCheckComplete, merged.Violations, merged.ViolationSamples = 1, true, merged.Violations-1, merged.ViolationSamples[:1]
+	merged.MeasuredMachineCount, merged.IsCheckComplete, merged.CheckError = 1, true, ""
 	if !reflect.DeepEqual(merged, expected) {
 		t.Errorf("merged=%+v\nexpected %+v", merged, expected)
 	}

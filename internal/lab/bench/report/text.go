@@ -28,7 +28,11 @@ func (f *Figures) FormatOperations() string {
 
 // FormatViolations returns the number of violations and their samples.
 func (r *Report) FormatViolations() string {
-	return strings.Join(append([]string{fmt.Sprintf("Violations: %d", r.Violations)}, r.ViolationSamples...), "\n  ") + "\n"
+	text := strings.Join(append([]string{fmt.Sprintf("Violations: %d", r.Violations)}, r.ViolationSamples...), "\n  ") + "\n"
+	if !r.IsCheckComplete {
+		text += "Failed: " + r.CheckError + "\n"
+	}
+	return text
 }
 
 // FormatText returns the whole report except its timeline.
