@@ -1,6 +1,6 @@
 # Contended transactions with many keys starve, or time out below capacity
 
-**Open.** Two attempts at a fix failed. No answer is wrong, and no commit is lost.
+**Open.** Three attempts at a fix failed. No answer is wrong, and no commit is lost.
 
 **Found by** model-run sweeps of the `generated` workload. CI ran the seeds 1009 to 1011, and left out 1012 and 1013 because they fail: 3 of 4 and 1 of 4 runs when last measured.
 
@@ -26,6 +26,20 @@ A call with keys in two queues must find both short at once.
 | That, and every call may join a queue of up to three turns | 13 | 9 | 188 |
 
 Neither helps 1012, and the gain in 1013 is smaller than the loss of the other kinds.
+
+The third attempt changed the admission to a queue, with one run each. None of it was kept:
+
+| Change | 1012 at 0.9/s: failures of 643 rewrites | 1013 at 16/s: commits of 206 calls on two tables | Of 548 other large calls |
+| --- | --- | --- | --- |
+| None, two runs | 9, 11 | 3, 3 | 153, 155 |
+| A call that has passed one queue's check passes the others | 6 | 4 | 122 |
+| That, also if the first queue was empty | 12 | 8 | 113 |
+| Queues of up to two turns need less remaining time, and get short backoffs | 7 | 1 | 158 |
+| All those, and a call that has failed joins 20 times as readily | 12 | 8 | 96 |
+| And it locks after one failure | 18 | 11 | 96 |
+
+Traces show that 1012 is a matter of capacity. A turn takes five round trips of 220 ms: the poll, the preview, a Prewrite of the read-only partitions and the Commit. That allows about 0.7 rewrites per second,
+and 0.64 arrive, so no order of service meets every deadline. The next step is a shorter turn, such as real read locks in place of the advisory ones, which would save the Prewrite.
 
 ## Seed 1011 has no such fault
 

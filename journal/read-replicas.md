@@ -81,6 +81,20 @@ With replicas placed by hash, four members held nearly all slices, and the bill 
 - The target rate of a replica grows with the load of the fleet. A constant target would divide every slice at twice the load, and empty half the caches just then.
 - A further read of a transaction goes to the replica of its own key. Staying at the first replica would fill its cache with the keys of all others.
 
+### A load that moves
+
+Pages from the deleted end of a queue became ever slower in peer mode. I suspected the tombstones in the large buffers of a coarse tree, but a log of the calls showed empty replies, one per slice.
+The busy end got two new slices per second, and each kept its peak rate for minutes after the load had left. The peaks of a head's slices now add up to at most 1.2 times the peak of the head.
+
+`TestVirtual -workload churn -peers -scale 0.001`, one run each. The cells are the median of `list` in the first and the last seconds, in ms, and its growth.
+
+| Commits/s | Before | A ratio of 1.5 | **1.2** |
+| --- | --- | --- | --- |
+| 1,500 (`-load-factor 10 -read-factor 0.1`) | 60 to 240 in 50 s; 2.03 | 60 to 125 in 50 s; 1.49 | 60 to 85 in 110 s; 1.04 |
+| 4,500 (`-load-factor 30 -read-factor 0.04 -records 20000`) | 67 to 105 in 30 s; 1.49 | 68 to 85 in 40 s; 1.10 | |
+
+Pages of the index were flat before, at about 60 ms, and so are both kinds in store-only mode at 750 commits/s.
+
 ## Absence checks of a head without readers
 
 Before a Commit with an insert into a large tree, the caller searched for the key. Those searches counted as reads, so the head of `hot-counter` got

@@ -36,12 +36,9 @@ type churnWorkload struct {
 func (*churnWorkload) getShape(o *Options) workloadShape {
 	return workloadShape{
 		dataset: dataset.Parameters{Seed: o.Seed, IsEmpty: true}, instanceCount: churnInstanceCount,
-		mainOperations: []string{"insert", "update", "list"}, verifyIndexes: churnRecords.VerifyIndexes,
+		mainOperations: []string{"insert", "update", "list", "index_page"}, verifyIndexes: churnRecords.VerifyIndexes,
 		targets: []report.Target{
-			report.NewGrowthTarget("list p50_ms", flatGrowthLimit, func(point report.TimelinePoint) (float64, bool) {
-				operation, exists := point.Operations["list"]
-				return operation.P50, exists
-			}),
+			newFlatLatencyTarget("list"), newFlatLatencyTarget("index_page"),
 			{Name: "stored bytes per byte of versions", Limit: 1.5, GetValue: func(r *report.Report) (float64, bool) {
 				return getGrowthPerVersionByte(r, valueStoredBytes)
 			}},
@@ -52,6 +49,13 @@ func (*churnWorkload) getShape(o *Options) workloadShape {
 			}},
 		},
 	}
+}
+
+func newFlatLatencyTarget(operationName string) report.Target {
+	return report.NewGrowthTarget(operationName+" p50_ms", flatGrowthLimit, func(point report.TimelinePoint) (float64, bool) {
+		operation, exists := point.Operations[operationName]
+		return operation.P50, exists
+	})
 }
 
 // getGrowthPerVersionByte returns the growth of a timeline value in the window,
@@ -124,12 +128,12 @@ func (w *churnWorkload) startLoad(ctx context.Context, d *driver) {
 		w.mutex.Unlock()
 		w.runChange(ctx, d, a, "update", changeUpdate, position)
 	})
-	d.startArrivals(ctx, churnPageRate, func(ctx context.Context, a arrival) {
+	d.startArrivals(ctx, churnPageRate*d.options.ReadFactor, func(ctx context.Context, a arrival) {
 		if response := d.executeCall(ctx, a.newRead("list", churnPageOperation{d.epoch, allStates})); response.ErrorClass == "" {
 			w.checkPage(d, a.time, response.RecordNumbers)
 		}
 	})
-	d.startArrivals(ctx, churnIndexPageRate, func(ctx context.Context, a arrival) {
+	d.startArrivals(ctx, churnIndexPageRate*d.options.ReadFactor, func(ctx context.Context, a arrival) {
 		d.executeCall(ctx, a.newRead("index_page", churnPageOperation{d.epoch, a.random.IntN(churnStateCount)}))
 	})
 }

@@ -103,7 +103,7 @@ func NewOptions() *Options {
 func (o *Options) RegisterFlags(flags *pflag.FlagSet) {
 	flags.Float64Var(&o.Scale, "scale", o.Scale, "fraction of the full 600 instances, 40,000 orgs and rates")
 	flags.Float64Var(&o.LoadFactor, "load-factor", o.LoadFactor, "multiplier of the arrival rates alone")
-	flags.Float64Var(&o.ReadFactor, "read-factor", o.ReadFactor, "further multiplier of the read rates of the fleet workloads")
+	flags.Float64Var(&o.ReadFactor, "read-factor", o.ReadFactor, "further multiplier of the read rates of the fleet workloads and churn")
 	flags.Float64Var(&o.Zipf, "zipf", o.Zipf, "Zipf exponent of the orgs' popularity")
 	flags.DurationVar(&o.Duration, "duration", o.Duration, "length of the measured window")
 	flags.DurationVar(&o.WarmUp, "warm-up", o.WarmUp, "length of the unmeasured load before the window")

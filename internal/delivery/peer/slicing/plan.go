@@ -16,6 +16,9 @@ const (
 	mergeRatio = 1.0
 	// peakHalfLife keeps an outage or a short overload from moving the slices, which would empty their caches.
 	peakHalfLife = time.Minute
+	// maxPeakRatio bounds the sum of the slices' peak rates by the peak rate of their head. A load that moves
+	// through the keys would otherwise leave a slice at each of its positions, and a scan calls each of those.
+	maxPeakRatio = 1.2
 	// maxSampleCount bounds the samples of one head.
 	maxSampleCount = 2048
 	// fleetShare is the count of replicas per member in a busy fleet. The other members are owners and validators.
@@ -51,8 +54,8 @@ type Planner struct {
 	unsampled    Load
 	minCallCount float64
 	// peakRates has the highest recent rate of each slice, by its start key.
-	peakRates      map[string]float64
-	peakTargetRate float64
+	peakRates                    map[string]float64
+	peakTargetRate, peakHeadRate float64
 }
 
 // RecordLoad adds load to the next plan.
@@ -88,27 +91,22 @@ func (p *Planner) PlanSlices(current []Slice, keys keyrange.Range, elapsed time.
 		samples[index].ReadCount /= elapsed.Seconds()
 		samples[index].NotificationCount /= elapsed.Seconds()
 	}
-	decay := math.Exp2(-float64(elapsed) / float64(peakHalfLife))
-	target := limits.getTargetRate(sumLoads(samples).countCalls())
+	decay, headRate := math.Exp2(-float64(elapsed)/float64(peakHalfLife)), sumLoads(samples).countCalls()
+	target := limits.getTargetRate(headRate)
 	p.samples, p.minCallCount, p.peakTargetRate = nil, 0, max(target, p.peakTargetRate*decay)
 	if len(current) == 0 {
 		current = []Slice{{Keys: keys.CloneBounds()}}
 	}
+	peakRates := p.listPeakRates(current, headRate, target, decay)
 	var planned []ratedSlice
-	for _, slice := range current {
+	for index, slice := range current {
 		count := sort.Search(len(samples), func(index int) bool { return !slice.Keys.EndsAfter(samples[index].Key) })
 		if rate := sumLoads(samples[:count]).countCalls(); rate > splitRatio*p.peakTargetRate*float64(max(len(slice.Units), 1)) {
 			planned = append(planned, divideSlice(slice, samples[:count], p.peakTargetRate, newUnit)...)
+		} else if rated := (ratedSlice{slice, max(rate, peakRates[index])}); limits.IsOverloaded {
+			planned = append(planned, rated)
 		} else {
-			peakRate, isKnown := p.peakRates[slice.Keys.Start]
-			if !isKnown { // Another owner has planned the slice, and its replicas may not have reported to this one yet.
-				peakRate = target * float64(len(slice.Units))
-			}
-			if rated := (ratedSlice{slice, max(rate, peakRate*decay)}); limits.IsOverloaded {
-				planned = append(planned, rated)
-			} else {
-				planned = appendMerged(planned, rated, mergeRatio*target)
-			}
+			planned = appendMerged(planned, rated, mergeRatio*target)
 		}
 		samples = samples[count:]
 	}
@@ -121,6 +119,27 @@ func (p *Planner) PlanSlices(current []Slice, keys keyrange.Range, elapsed time.
 		next[index], p.peakRates[slice.Keys.Start] = slice.Slice, slice.rate
 	}
 	return next
+}
+
+// listPeakRates updates the peak rate of the head, and returns the decayed one of each of current.
+func (p *Planner) listPeakRates(current []Slice, headRate, target, decay float64) []float64 {
+	rates := make([]float64, len(current))
+	var totalRate, assumedRate float64
+	for index, slice := range current {
+		rate, isKnown := p.peakRates[slice.Keys.Start]
+		if !isKnown { // Another owner has planned the slice, and its replicas may not have reported to this one yet.
+			rate = target * float64(len(slice.Units))
+			assumedRate += rate
+		}
+		rates[index], totalRate = rate, totalRate+rate
+	}
+	if p.peakHeadRate = max(headRate, p.peakHeadRate*decay+assumedRate); totalRate > 0 {
+		decay = min(decay, maxPeakRatio*p.peakHeadRate/totalRate)
+	}
+	for index := range rates {
+		rates[index] *= decay
+	}
+	return rates
 }
 
 // appendMerged appends next without the replicas that it does not need at maxRate each.

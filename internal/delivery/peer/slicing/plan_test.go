@@ -149,3 +149,14 @@ func TestFewServedReadsRemoveNoReplicaInOverloadOrAtNewOwner(t *testing.T) {
 		t.Errorf("replicaCount=%d at a new owner, expected %d", count, expectedCount)
 	}
 }
+
+func TestMovingLoadLeavesNoSlicesBehind(t *testing.T) {
+	const expectedCount = 4
+	h, limits := newTestHead(t), Limits{MinRate: 40, MemberCount: 100}
+	for second := range 100 {
+		drawKey := func() string { return fmt.Sprintf("k%06d", 1000*second+h.random.IntN(4000)) }
+		if count := h.runPlans(1, 1280, limits, drawKey); count > 3*expectedCount {
+			t.Fatalf("replicaCount=%d after %d s, expected at most three times the %d of a stationary load", count, second, expectedCount)
+		}
+	}
+}
