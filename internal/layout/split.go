@@ -52,6 +52,8 @@ func (c *Conditions) AdvanceWindow(h *head.Head) (head.Window, uint64) {
 		spent *= 2
 	case isSaturated && c.getBufferShare(h) >= urgentBufferShare:
 		spent *= 2 * creditWindowCount
+	case c.HasOwners && c.getBufferShare(h) >= slowBufferShare:
+		spent *= 2
 	case !isSaturated && rate < splitRatio*threshold && window.RequestCount > 2*minRequestCount:
 		spent = min(spent, max(2*settings.SplitWindow, head.CreditUnit)) // A long window whose mean has just crossed the threshold was mostly below it.
 	}
@@ -79,7 +81,8 @@ func (c *Conditions) AdvanceWindow(h *head.Head) (head.Window, uint64) {
 // delaysOtherTenants reports whether large transactions or one tenant dominate h.
 func (c *Conditions) delaysOtherTenants(h *head.Head, rate float64) bool {
 	transactions := c.listTransactions(h)
-	return c.refusesLargeWrites(h) || getMeanDemand(h, transactions) > bulkDemand || len(c.findHeavyTenant(h, transactions, rate).bounds) > 0
+	return c.refusesLargeWrites(h) || getMeanDemand(h, transactions) > bulkDemand ||
+		rate > saturationRatio*c.Settings.TargetDemand && len(c.findHeavyTenant(h, transactions, rate).bounds) > 0
 }
 
 // CountOwnedHeads returns the count of heads into which owners split a range that takes rate requests per second.

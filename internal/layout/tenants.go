@@ -7,7 +7,7 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
 )
 
-// heavyTenant is a tenant that saturates a head, and the separators between it and the other tenants there.
+// heavyTenant is a tenant that needs a head of its own, and the separators between it and the other tenants there.
 type heavyTenant struct {
 	keys   keyrange.Range
 	bounds []string
@@ -27,11 +27,15 @@ func (c *Conditions) findHeavyTenant(h *head.Head, transactions []*transaction, 
 			heaviest = tenant
 		}
 	}
-	share := demands[heaviest] / max(totalDemand, 1)
-	if share*rate <= saturationRatio*c.Settings.TargetDemand && (share < minLargeShare || !c.refusesLargeWrites(h)) {
+	keys, share, minRatio := keyrange.ForPrefix(heaviest), demands[heaviest]/max(totalDemand, 1), splitRatio
+	if slices.ContainsFunc(transactions, func(sampled *transaction) bool {
+		return keys.ContainsKey(sampled.Keys[0]) != keys.ContainsKey(sampled.Keys[len(sampled.Keys)-1])
+	}) {
+		minRatio = saturationRatio // Below that, a merge would remove a bound that divides its transactions.
+	}
+	if share*rate <= minRatio*c.Settings.TargetDemand && (share < minLargeShare || !c.refusesLargeWrites(h)) {
 		return heavyTenant{}
 	}
-	keys := keyrange.ForPrefix(heaviest)
 	return heavyTenant{keys, slices.DeleteFunc(h.EncloseSpan(keys), func(separator string) bool {
 		return !slices.ContainsFunc(transactions, func(other *transaction) bool {
 			return !slices.ContainsFunc(other.Keys, keys.ContainsKey) &&

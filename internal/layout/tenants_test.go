@@ -26,3 +26,42 @@ func TestSaturatingTenantGetsItsOwnHeadWithinSeconds(t *testing.T) {
 	d.requireHeadCount(3, 3)
 	d.requireNoMerge()
 }
+
+// The tenant alone is above the threshold of a split, and its transactions have keys all over its range.
+func TestSplitKeepsBusyTenantWhole(t *testing.T) {
+	const prefix = "korg/80000000/"
+	d := newOwnedDatabase(t)
+	d.commitAtRate(80, 10*time.Second, func() []string {
+		if d.random.IntN(10) == 0 {
+			return d.drawPublish(500)[:3]
+		}
+		return []string{prefix + "i/" + d.drawID(), fmt.Sprintf("%slog/@%016x", prefix, d.WallTime), prefix + "r/" + d.drawID()}
+	})
+	if keys := d.heads[d.findHeadIndex(prefix)].Keys; keys != keyrange.ForPrefix(prefix) {
+		t.Errorf("keys=%q, expected exactly those with the prefix %q", keys, prefix)
+	}
+}
+
+func TestSmallPiecesOfBusyHeadMergeOnlyAfterMinutes(t *testing.T) {
+	d := newOwnedDatabase(t)
+	d.commitAtRate(55, 45*time.Second, d.drawKey)
+	d.splitHead("k4", "k8", "kc")
+	d.commitAtRate(55, time.Minute, d.drawKey)
+	d.requireNoMerge()
+	d.commitAtRate(55, 3*time.Minute, d.drawKey)
+	if reason := d.DecideMerge(d.heads[0], d.heads[1]); reason != MergeForCost {
+		t.Errorf("reason=%d after 4 minutes, expected MergeForCost", reason)
+	}
+}
+
+func TestOwnedHeadWithLargeBuffersSplitsSooner(t *testing.T) {
+	for isLarge, expectedMinCount := range map[bool]int{false: 1, true: 2} {
+		d := newOwnedDatabase(t)
+		d.commitAtRate(20, 45*time.Second, d.drawKey)
+		if isLarge {
+			d.Settings.MaxHeadSize = 1 << 19
+		}
+		d.commitAtRate(75, 22*time.Second, d.drawKey)
+		d.requireHeadCount(expectedMinCount, 3*expectedMinCount-2)
+	}
+}

@@ -151,6 +151,9 @@ func (h *Contents) getLoadShare(keys keyrange.Range, pieceCount int, environment
 	fraction := float64(len(tree.SelectEntries(h.Live, keys))+1) / float64(len(h.Live)+pieceCount)
 	share := h.Load
 	share.IsCoarse, share.PeakDemand = h.Load.IsCoarse && h.Load.OwnerScore > 0, uint64(fraction*float64(h.Load.PeakDemand))
+	if h.Load.OwnerScore > 0 { // A split of a busy head is uneven, and its small pieces would merge again at the same load.
+		share.PeakDemand = max(share.PeakDemand, min(h.Load.PeakDemand, uint64(environment.Settings.TargetDemand)))
+	}
 	if h.Load.PeakDemand > 0 { // The moving average is of few requests, which may all be from one PUT.
 		share.MeanInterval = uint64(microsPerSecond) / h.Load.PeakDemand
 	}
