@@ -112,7 +112,9 @@ func (s *Service) findReading(member mesh.MemberID, isForRead bool) (*reading, *
 }
 
 func (s *Service) startReadingLocked(c *memberClock, member mesh.MemberID) {
-	c.nextReadingAt = time.Now().Add(s.Settings.ReadLeaseDuration)
+	if c.nextReadingAt = time.Now().Add(s.Settings.ReadLeaseDuration); s.Overload.IsShortOfCPU() {
+		return // The reading would be late, and its repetitions would take the time of the calls.
+	}
 	s.Tasks.StartGoroutine(func(ctx context.Context) {
 		if added := s.readClock(ctx, member); added != nil {
 			c.mutex.Lock()

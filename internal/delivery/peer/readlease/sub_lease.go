@@ -117,7 +117,7 @@ const (
 
 // CheckSubLease returns a Permit for a read of keys, unless l has expired.
 func (s *Service) CheckSubLease(l *SubLease, keys keyrange.Range, check ClockCheck) (permit Permit, isValid bool, advice Advice) {
-	if s.isClosing.Load() {
+	if s.isClosing.Load() || s.Overload.IsShortOfCPU() { // Its acknowledgements would be late.
 		return Permit{}, false, KeepSubLease
 	}
 	l.mutex.Lock()
