@@ -34,40 +34,79 @@ An age is the larger of the monotonic and the wall clock's difference. That coun
 
 A paused virtual machine can hide the pause from both. So each caller takes a reading of the callee's clock every 5 s, from a reply under the lease if it can, and sends the earlier of its last two readings with the time that has passed on its own clock.
 The callee adds what its clock has missed to the lease's age. The reading must precede the lease's last renewal: a first one that is taken after the pause shows nothing.
-A member that calls itself has no second clock. It measures the interval on another member's, which costs the one call that any other read has.
 
-Members on one machine share a clock, so for a call between them the check proves nothing. A witness on another machine would cost such reads a second call. Not built.
+Members on one machine share a clock, so a call between them, or of a member to itself, proves nothing. Such a caller measures the interval on the clock of a **witness** on another machine, which costs one more call.
+
+| Option for a fleet without another machine | Result |
+| --- | --- |
+| No lease | Safe, but the option would silently do nothing in a small deployment |
+| The store's clock | It needs the request that the lease saves |
+| Infer it from the five references of the fleet's time | Not built. They prefer different addresses, and the pods of one node have those too |
+| **One clock, once every worker of the roster has reported this machine** | Chosen, and stated in the guarantees. A worker that does not answer counts as remote, so losing the witness costs the lease, not the check |
 
 ## Measurements
 
-`ledger bench fleet --peers --api table --scale 0.05 --warm-up 18s --duration 12s`, in two alternating pairs of runs, on 32 cores with a load average of 14 to 20. Times are p50 / p99 in ms.
+`ledger bench fleet --peers --api table --scale 0.1 --warm-up 45s --duration 15s --read-leases` at 159a5e63, in three runs on 32 otherwise idle cores. Times are p50 / p99 in ms. No run had a violation.
 
-| Leases | `poll` | `lookup` | `list` | `history` | CPU µs per operation |
-| --- | --- | --- | --- | --- | --- |
-| None | 65 / 111; 65 / 113 | 65 / 106; 66 / 104 | 65 / 104; 65 / 101 | 68 / 105; 67 / 126 | 866; 998 |
-| 250 ms | 0.8 / 39; 0.8 / 40 | 1.4 / 70; 1.4 / 73 | 1.3 / 74; 1.3 / 74 | 58 / 92; 59 / 89 | 855; 815 |
+| `poll` | `lookup` | `list` | `history` | `publish` | $ per month | Peak MiB |
+| --- | --- | --- | --- | --- | --- | --- |
+| 1 / 4.9; 1 / 5.2; 1 / 5.0 | 2 / 80; 2 / 81; 2 / 81 | 2 / 49; 2 / 49; 2 / 53 | 2 / 82; 3 / 82; 2 / 83 | 123 / 195; 127 / 196; 125 / 193 | 54,100; 53,800; 54,100 | 202; 204; 207 |
 
-No measured read missed its lease, and 0.8% waited for a PUT of their keys. The rest of the tail was not examined. `publish` and the bill are not comparable, because only the runs without leases merged
-two heads during the measurement. At `--scale 0.02` and a load average of 100, the `poll` p50 / p99 with leases was 18 / 531 ms.
+Strong reads without leases took 61 to 65 ms at the median in the alternating runs, and `publish` 115 to 125 / 202 to 205. Each change's own gain, from single runs of that command in virtual time, where a call takes 2 ms:
 
-One run of each with faults, side by side at `--scale 0.02`, had no failed `publish` or `poll`. The `publish` p99 in ms:
+| Change | Gain |
+| --- | --- |
+| Leases | `poll` 65 / 107 to 3 / 18. The first figure is at half the scale |
+| `ScanHistory` accepts a lease | `history` p50 59 to 15 |
+| [Replicas get parts of upper nodes](read-tail.md) | `poll` p99 18 to 5, `history` p50 15 to 3, $56,800 to $55,300 |
 
-| Leases | `kill-owner` | `peer-cut=14` | `throttle=14` | The 10 s after that |
-| --- | --- | --- | --- | --- |
-| None | 442 | 273 | 652 | 188 |
-| 250 ms | 389 | 244 | 1,126 | 207 |
+Both of the last figures are near a step. About 0.8% of the polls and 45% of the histories fetch a leaf, so a larger dataset returns them to a store round trip.
+The p99 of the other reads is a leaf, or a PUT of their keys. On 120 instances on separate machines at five times the load per instance, before the last two changes, `poll` took 4 / 75 ms, and `publish` 165 / 291 against 157 / 257.
 
-No run had a violation, and neither had these: 1,830 seeds of the simulation, `ledger chaos --fleet mixed` for 60 s, and `ledger audit --peers --hot` for 90 s.
+### What failures cost
+
+Virtual time at `--scale 0.025`. Each figure is one seed.
+
+| Fault | Figure | Without leases | With leases |
+| --- | --- | --- | --- |
+| An owner is killed every 8 s | `publish` p99, ms | 285; 306 | 548; 447 |
+| `peer-cut=14,owners` for 20 s | `publish` p99 at the other members | 722; 722 | 895; 841 |
+| The same | Failed publishes at the members without peers | 0; 0 | 0; 0 |
+| `throttle=14` for 20 s, with `-cores=2` | `publish` p99 at the other members: median and range of 12 seeds | 305 (216-1,599) | 287 (235-369) |
+| The same, before members short of CPU gave up their sub-leases; 8 seeds | | 254 (208-1,934) | 344 (298-460) |
+| The same, 12 seeds | Seconds until the throttled members have recovered: mean and range | 1.9 (0-4) | 2.9 (0-8) |
+| The same | Their answered publishes during the fault: mean | 36% | 13% |
+
+The last two rows are unexplained. The quota is a quarter of a member's earlier CPU time, which leases lower by 5%, and that may matter in so deep an overload.
+
+A replica that closed used to delay the next PUT of its slice by a lease. `Close` now waits for its sub-leases to expire instead. One that resigns still costs that PUT one lease.
+
+## Checks
+
+Seeds with leases, without a failure: 2,000 of `TestSimulation`, 600 each of `TestRemovals` and `TestOutcomes`, 200 of `TestTenants`, and 100 each of `TestDeletions` and `TestLifecycle`.
+No simulation stops a clock. The kinds of faults that other systems have reported have directed tests in `internal/lab/scenario`:
+
+| Kind | Test, or case of `TestNoLeasedReadIsStaleAfterFault` |
+| --- | --- |
+| A pause that the clock misses; drift | "holder's clock stops", `TestStoppedClockOfSharedMachineGivesNoStaleRead`; `TestWriterWaitsForLeaseOnSlowClock` |
+| A transfer bypasses the timeout; a transfer times out | "holder resigns", "holder closes"; `TestLateReleaseRevivesNoLease` |
+| Expiry or a split between the check and the read | `TestLeasedTransactionIsAtomicWhenLeaseEndsBetweenItsReads` |
+| A merge is visible before the invalidation; a lease begins during a merge | `TestMergeWaitsForLeaseOfUpperHead`; `TestFrozenHeadGetsNoLease` |
+| A new holder answers from an earlier state | `TestNewLeaseServesNoEarlierRevision` |
+| A partitioned holder answers; its successor does not wait | "holder misses its revocation", "successor is cut off from the holder" |
+| A restart loses state; a clock steps back | `TestRestartedHolderWaitsForItsEarlierSubLeases`; `TestStepOfWallClockExtendsNoLease` |
+| A change of the lease moves its expiry back | "successor has a shorter duration" |
 
 ## Wrong guesses
 
 - The first simulation with leases passed 120 seeds, and proved little: its clients read so seldom that 277 reads used a lease, beside 33 invalidations. With a poller in each member,
   60 seeds have 13,000 and 450. Each poll is compared with the versions in the store at its start.
 - The first benchmark had no violation although some lookups never returned: their second pass locked the session twice. The simulation stopped in its first seeds.
+- Leases were withdrawn once, for a listing that repeated a key. It used no lease: the pollers had only created [a slice of one key](bug-single-key-slice-repeats-keys.md). I suspected the bounds of joined trees, because both
+  failures followed a merge. Replays of a seed diverge within seconds, so 200 had passed. With an assertion of the order in the scanner, the seed failed in a remote tree within a minute, and passed 600 times with the fix.
+- `history` gained nothing, and I blamed its intents and the search for a cut. `ScanHistory` simply did not ask for a lease.
 
 ## Left open
 
-- `history` gains little. Its range usually has a committed intent, and the search for a cut uses no lease.
-- A replica that closes or resigns refuses invalidations, so the next PUT of its slice waits for the expiry.
-- In the prototype, throttled members recovered more slowly, and members without peers failed 5% of their publishes. A holder now ends its leases when it is short of CPU or isolated,
-  a late replica gets none for 10 s, and a lease that another writer has ended returns with exponential backoff. Neither failure recurred in the one small run above. Larger fleets are not measured.
+- Each renewal carries one sampled key, so the plans of slices have fewer samples than without leases.
+- A PUT waits for the slowest replica of its keys. One that is late by half a lease gets no sub-lease for 10 s, which costs its readers a store round trip each.

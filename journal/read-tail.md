@@ -40,11 +40,36 @@ the median and the range of the p99 in ms of twelve windows of 5 s, at full load
 
 The ranges overlap. Two windows of the publish, at 343 and 515 ms, are unexplained. The CPU time is unchanged.
 
+## Two causes that the counters had hidden
+
+I had attributed the remaining 73 ms to first reads of leaves and to small caches. Counting each GET by its caller and by the node's height showed two larger causes.
+
+**The owner and the validator read their own leaves.** They have a recent revision of the head, so their reads with `WithMaxStaleness`, `AsOf` or a cursor never went to a replica, which has the leaves.
+With one busy head and 60 instances, that is 3% of all such reads. They now call the replica.
+
+**Every replica fetched the whole root after each flush.** With fewer, busier heads, 40 replicas share a root of 550 KB that changes five times per second. That had doubled the downloads since version 0.4:
+1,155 against 547 MB in 15 s at scale 0.05. It also displaced leaves. The owner now sends each replica its part of an upper node, unless that is over half of the node.
+
+| Option for the root | Result |
+| --- | --- |
+| **Send the part, and cache it by node and bounds** | Chosen. Bytes between peers rise by 27%. A replica whose bounds change fetches the node once |
+| Put the part in the node cache | Wrong for any other slice, and for the member's own flushes |
+| Send only the entries that the flush has added | Not built. It would save those bytes, and needs the replica's previous part |
+
+`fleet --peers --api table --scale 0.1 --warm-up 45s --duration 15s` in virtual time, one run each:
+
+| Change | Reads | `poll` p99, ms | Other effects |
+| --- | --- | --- | --- |
+| Own reads go to the replica | `--max-staleness 1s` | 71 to 23 | `list_next_page` p99 79 to 39 ms |
+| Parts of upper nodes | `--read-leases` | 18 to 5 | Downloads 2,245 to 1,144 MB; GETs of nodes 7,738 to 3,575; repeated GETs of evicted leaves in the tables 252 to 47 in 10 s |
+
+With both, three runs on real processes and 32 idle cores had a `poll` p99 of 4.9, 4.5 and 4.2 ms with `--max-staleness 1s`, and a `list_next_page` p99 of 34, 42 and 53 ms.
+Neither change affects failover: a replica without a part loads the node, and a read without a replica uses the store.
+
 ## What remains
 
-The target of 20 ms for the p99 of those polls is **missed**. One poll in ten also reads a config, and more than 1% of all polls then fetch a leaf.
-
-- Slices are balanced by load, not by bytes. Some caches of 48 MiB were full while others held 23 to 37 MiB, and a leaf of 24 KB takes about 70 KB once decoded.
-- With 72 MiB, the misses fell only from about 9,500 to 6,500. Most others were first reads of a leaf at that replica, after a warm-up of 45 s.
+- Nine tenths of the remaining downloads were whole heads, eight per revision. The GETs beside an owner's PUT return those.
+- About 0.8% of the polls read a leaf for the first time at their replica, so the p99 of 5 ms has little margin. The p99.9 is 70 ms.
+- Slices are balanced by load, not by bytes, and a leaf of 24 KB takes about 70 KB once decoded.
 
 Not tried: loading a slice's leaves while its cache has room, and caching leaves without decoding them.
