@@ -23,3 +23,8 @@ There is one more small decoding for each array that differs from what the type 
 **Limits.** A type that sorts still writes its own order. A string that the type shortens or normalizes counts as read.
 
 **How it ended.** A shortened string was lost until the [probes were replaced by a comparison](schema-versions.md). Such a put is now refused, and a changed former form needs a schema version.
+
+## What the comparison itself dropped
+
+The merge compared scalars after decoding them, so it missed whatever that decoding loses: an unpaired surrogate, invalid UTF-8, and digits below a nanosecond. An unchanged scalar of those kinds now keeps its stored text.
+Its parser also united the names that differ only in such characters, and kept only the last of a repeated object. A put that changes an object with either is refused.

@@ -88,6 +88,9 @@ func (m *merger) mergeScalars(at location, stored, known, next *node) (string, e
 }
 
 func (m *merger) mergeObjects(at location, stored, known, next *node) (string, error) {
+	if stored.hasLostMember && (known == nil || !known.hasLostMember) {
+		return m.keepIfUnchanged(at, stored, known, next, "repeats a member or has a name that is not valid Unicode, and the put changes that object")
+	}
 	knownMembers, nextMembers := known.getMembers(), next.getMembers()
 	members, err := matchMemberNames(at, stored.members, knownMembers, nextMembers)
 	if err != nil {

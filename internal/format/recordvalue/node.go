@@ -4,10 +4,12 @@ import (
 	"encoding/json"
 	"maps"
 	"math/big"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
 	"time"
+	"unicode/utf8"
 
 	"github.com/tidwall/gjson"
 
@@ -21,6 +23,8 @@ type node struct {
 	elements []*node
 	// isExempt means that the new value replaces this one without any comparison.
 	isExempt bool
+	// hasLostMember means that members lacks a part of the object: a name that is not valid Unicode, or the earlier value of a repeated one.
+	hasLostMember bool
 }
 
 // parseNode takes valid JSON.
@@ -30,7 +34,11 @@ func parseNode(text string) *node {
 	case n.isObject():
 		n.members = map[string]*node{}
 		for name, member := range gjson.Parse(n.text).ForEach {
-			n.members[jsontype.UnquoteScalar(name.Raw)] = parseNode(member.Raw)
+			unquoted, value := jsontype.UnquoteScalar(name.Raw), parseNode(member.Raw)
+			// Every decoder replaces an earlier scalar, unless the later value is null.
+			earlier := n.members[unquoted]
+			isCombined := earlier != nil && earlier.text != value.text && (earlier.isContainer() || value.isAbsentOrNull())
+			n.members[unquoted], n.hasLostMember = value, n.hasLostMember || isCombined || !isValidUnicode(name.Raw)
 		}
 	case n.isArray():
 		for _, element := range gjson.Parse(n.text).ForEach {
@@ -38,6 +46,15 @@ func parseNode(text string) *node {
 		}
 	}
 	return n
+}
+
+// escapePattern matches one escape of a JSON string, or a pair of surrogates. Its group matches a surrogate without a partner.
+var escapePattern = regexp.MustCompile(`(?i)\\ud[89ab]..\\ud[c-f]..|(\\ud[89a-f]..)|\\.`)
+
+// isValidUnicode reports whether encoding/json decodes a JSON scalar without replacing a part of it by U+FFFD.
+func isValidUnicode(scalar string) bool {
+	return utf8.ValidString(scalar) && (!strings.Contains(scalar, `\u`) ||
+		!slices.ContainsFunc(escapePattern.FindAllStringSubmatch(scalar, -1), func(match []string) bool { return match[1] != "" }))
 }
 
 func (n *node) getText() string {
@@ -98,11 +115,14 @@ const (
 	differentScalars similarity = iota
 	// roundedScalars are a number and the nearest float32 or float64.
 	roundedScalars
-	// equivalentScalars are one number, instant or duration in notations that another type may distinguish, such as "1.10" and "1.1".
+	// equivalentScalars are one string, number, instant or duration to Go, in notations that another type may distinguish, such as "1.10" and "1.1".
 	equivalentScalars
 	// equalScalars differ at most in escapes, or in the notation of an unquoted number or of a time's fraction.
 	equalScalars
 )
+
+// subNanosecondPattern matches a fraction of a second with digits that time.Parse drops.
+var subNanosecondPattern = regexp.MustCompile(`[.,]\d{9}0*[1-9]`)
 
 // compareScalars compares a stored JSON scalar with its round trip.
 func compareScalars(stored, known string) similarity {
@@ -114,7 +134,7 @@ func compareScalars(stored, known string) similarity {
 		return equivalentScalars
 	}
 	if storedContent == knownContent {
-		return classifyMatch(stored[0] == known[0])
+		return classifyMatch(stored == known || stored[0] == known[0] && isValidUnicode(stored))
 	}
 	if storedNumber, knownNumber := parseNumber(storedContent), parseNumber(knownContent); storedNumber != nil && knownNumber != nil {
 		if storedNumber.Cmp(knownNumber) == 0 {
@@ -129,7 +149,7 @@ func compareScalars(stored, known string) similarity {
 	}
 	if storedTime, isTime := parseTime(storedContent); isTime {
 		if knownTime, isTime := parseTime(knownContent); isTime && storedTime.Equal(knownTime) {
-			return classifyMatch(len(storedContent) > len(time.DateOnly) && storedTime.Format(time.RFC3339Nano) == knownContent)
+			return classifyMatch(len(storedContent) > len(time.DateOnly) && storedTime.Format(time.RFC3339Nano) == knownContent && !subNanosecondPattern.MatchString(storedContent))
 		}
 	}
 	if storedDuration, err := time.ParseDuration(storedContent); err == nil {
