@@ -114,6 +114,7 @@ func (s *Service) StartMaintenance(view *View) {
 		if view.Head.NeedsCompaction() {
 			return s.compactHead(ctx, view)
 		}
+		view := s.waitForLargerFlush(ctx, view)
 		return s.FlushHead(ctx, view, view.Head.PlanFlush(s.Settings))
 	})
 }

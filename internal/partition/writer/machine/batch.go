@@ -37,6 +37,9 @@ func (m *Machine) beginBatch(now time.Time, requests []*delivery.Pending) Action
 	if len(requests) == 0 {
 		return m.waitForRelease(now, m.roundView, barrierDeadline.Sub(now))
 	}
+	if delay := m.getBatchDelay(now, requests); delay > 0 {
+		return m.sleepFor(now, waitForRerouting, delay)
+	}
 	if m.hasLostRace {
 		m.refuseLateWrites(now, requests, 0)
 	}
@@ -146,7 +149,7 @@ func (m *Machine) EndBuild(now time.Time) Action {
 		}
 	}
 	if b.Plan != nil {
-		return m.beginPut()
+		return m.beginPut(now)
 	}
 	if m.endBatch(false); !hasOpenEntry {
 		return m.beginRound(now)

@@ -111,6 +111,8 @@ type Machine struct {
 	hasContentionMarker bool
 	// meanWriteCount is that of the forwarded Prewrites and Commits in recent PUTs.
 	meanWriteCount float64
+	// lastPutAt is the start of the last PUT.
+	lastPutAt time.Time
 }
 
 // busyPeriod is the state that ends when the queue becomes empty, so that an idle Machine retains no revision or node.

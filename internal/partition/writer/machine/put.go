@@ -99,14 +99,16 @@ func (m *Machine) earnBudget(requests []*delivery.Pending) float64 {
 		}
 	}
 	m.meanWriteCount += (writeCount - m.meanWriteCount) / budgetRevisionCount
-	if writeCount == 0 || m.hasLostRace || m.env.Settings.WritesPerPut == 0 {
+	// On a fast store, copies would only lengthen the wait of getBatchDelay.
+	if writeCount == 0 || m.hasFastStore() || m.hasLostRace || m.env.Settings.WritesPerPut == 0 {
 		return 0
 	}
 	return m.meanWriteCount / m.env.Settings.WritesPerPut
 }
 
 // beginPut is the last step before the batch's revision can become visible.
-func (m *Machine) beginPut() Action {
+func (m *Machine) beginPut(now time.Time) Action {
+	m.lastPutAt = now
 	m.batch.confirmations, m.confirmations = m.confirmations, nil
 	for _, c := range m.batch.confirmations {
 		c.Base, m.batch.Plan.NeedsAcceptance = m.batch.Base, true
