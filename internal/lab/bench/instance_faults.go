@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"math"
+	"math/rand/v2"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -11,6 +12,9 @@ import (
 
 // workWindow is the time before a fault over which the work of its instances is measured.
 const workWindow = 2 * time.Second
+
+// FaultSteal takes stolenShare of each period, whose mean is meanStealPeriod.
+const stolenShare, meanStealPeriod = 0.7, 60 * time.Millisecond
 
 // faultySuffix ends the name of an operation that an instance with a fault of its own has received.
 const faultySuffix = "_at_faulty"
@@ -95,12 +99,19 @@ func (d *driver) injectFault(ctx context.Context, span *faultSpan) {
 
 func (d *driver) injectSlotFault(ctx context.Context, slot slotWork, fault InstanceFault, end time.Time) {
 	switch target, _ := d.pool.slots[slot.slotIndex].getMember(); {
-	case fault != FaultThrottle && fault != FaultFreeze:
+	case fault != FaultThrottle && fault != FaultFreeze && fault != FaultSteal:
 		d.pool.sendOperation(ctx, slot.slotIndex, linkFaultOperation{fault, time.Now(), end}, end)
 	case target == nil:
 	case fault == FaultFreeze:
 		for ; time.Now().Before(end) && ctx.Err() == nil; sleepFor(ctx, faultInterval) {
 			target.pauseFor(ctx, faultInterval)
+		}
+	case fault == FaultSteal:
+		drawDuration := func(share float64) time.Duration {
+			return time.Duration(rand.ExpFloat64() * share * float64(meanStealPeriod))
+		}
+		for ; time.Now().Before(end) && ctx.Err() == nil; sleepFor(ctx, drawDuration(1-stolenShare)) {
+			target.pauseFor(ctx, drawDuration(stolenShare))
 		}
 	default:
 		if err := target.limitCPU(ctx, slot.coreCount*throttledShare, end); err != nil {

@@ -18,6 +18,8 @@ type InstanceFault string
 const (
 	// FaultThrottle leaves an instance a quarter of the CPU that it needs.
 	FaultThrottle InstanceFault = "throttle"
+	// FaultSteal stops an instance for stolenShare of the time, in short random bursts, as an oversubscribed host does.
+	FaultSteal InstanceFault = "steal"
 	// FaultFreeze pauses an instance, and FaultFlap cuts its peer traffic, in every second faultInterval.
 	FaultFreeze InstanceFault = "freeze"
 	FaultFlap   InstanceFault = "flap"
@@ -36,7 +38,7 @@ const (
 const faultInterval, slowStoreDelay = time.Second, 500 * time.Millisecond
 
 var (
-	instanceFaults = []InstanceFault{FaultThrottle, FaultFreeze, FaultFlap, FaultNoPut, FaultSlowStore, FaultSlowZone, FaultPeerCut, FaultStoreCut, FaultIsolate}
+	instanceFaults = []InstanceFault{FaultThrottle, FaultSteal, FaultFreeze, FaultFlap, FaultNoPut, FaultSlowStore, FaultSlowZone, FaultPeerCut, FaultStoreCut, FaultIsolate}
 	errInjected    = errors.New("injected store failure")
 )
 

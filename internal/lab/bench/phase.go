@@ -55,7 +55,7 @@ func (*Phases) String() string { return "" }
 // phaseSyntax is the value of one --phase.
 const phaseSyntax = "DURATION[,name=N][,load=F][,kill=PERCENT][,skew=D][,pause=PERCENT][,restart][,kill-owner][,roll[=PERCENT]][,grow][,node-loss]" +
 	"[,latency=MIN-MAX][,bucket-limit=F][,refusals=PERCENT]" +
-	"[,throttle|freeze|flap|no-put|slow-store|slow-zone|peer-cut|store-cut|isolate[=PERCENT]][,owners]"
+	"[,throttle|steal|freeze|flap|no-put|slow-store|slow-zone|peer-cut|store-cut|isolate[=PERCENT]][,owners]"
 
 // Set appends a phase in phaseSyntax.
 func (p *Phases) Set(text string) (err error) {
