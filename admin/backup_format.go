@@ -73,7 +73,7 @@ func (b backupStore) loadEndedPasses(ctx context.Context) (starts []passStart, i
 		return nil, nil, err
 	}
 	isComplete = make([]bool, passCount)
-	starts, err = collectParallel(ctx, passCount, func(ctx context.Context, index int) (passStart, error) {
+	starts, err = background.MapParallel(ctx, passCount, func(ctx context.Context, index int) (passStart, error) {
 		end, err := b.getEndTask(index).loadResult(ctx, 0)
 		if isComplete[index] = !end.Continues; err != nil {
 			return passStart{}, err
@@ -143,13 +143,5 @@ func (t typedTasks[Result]) loadResultAndETag(ctx context.Context, index int) (r
 }
 
 func (t typedTasks[Result]) loadResults(ctx context.Context) ([]Result, error) {
-	return collectParallel(ctx, t.Count, t.loadResult)
-}
-
-func collectParallel[Result any](ctx context.Context, count int, compute func(context.Context, int) (Result, error)) ([]Result, error) {
-	results := make([]Result, count)
-	return results, background.RunParallel(ctx, count, func(ctx context.Context, index int) (err error) {
-		results[index], err = compute(ctx, index)
-		return err
-	})
+	return background.MapParallel(ctx, t.Count, t.loadResult)
 }

@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 
 	"github.com/nuvola-fleet/ledger"
+	"github.com/nuvola-fleet/ledger/internal/base/background"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
 	"github.com/nuvola-fleet/ledger/internal/format/tree"
@@ -159,7 +160,7 @@ func (p partPlanner) cutPartition(ctx context.Context, view *partition.View, key
 
 // listSmallSubtrees replaces each of pointers that is a large share of a part with its children.
 func (p partPlanner) listSmallSubtrees(ctx context.Context, pointers []tree.Pointer) ([]tree.Pointer, error) {
-	subtrees, err := collectParallel(ctx, len(pointers), func(ctx context.Context, index int) ([]tree.Pointer, error) {
+	subtrees, err := background.MapParallel(ctx, len(pointers), func(ctx context.Context, index int) ([]tree.Pointer, error) {
 		if pointers[index].Height == 0 || pointers[index].ByteCount <= p.partSize/2 {
 			return pointers[index : index+1], nil
 		}

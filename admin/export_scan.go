@@ -10,6 +10,7 @@ import (
 	"strings"
 
 	"github.com/nuvola-fleet/ledger"
+	"github.com/nuvola-fleet/ledger/internal/base/background"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
 	"github.com/nuvola-fleet/ledger/internal/format/streams"
@@ -82,7 +83,7 @@ func (s *partitionScan) findUnloggedErasures(ctx context.Context, keys keyrange.
 		return err
 	}
 	stubKeys := slices.Sorted(maps.Keys(newestStubs))
-	s.found.erasedKeys, err = collectParallel(ctx, len(stubKeys), func(ctx context.Context, index int) (exportErasedKey, error) {
+	s.found.erasedKeys, err = background.MapParallel(ctx, len(stubKeys), func(ctx context.Context, index int) (exportErasedKey, error) {
 		return s.describeErasure(ctx, newestStubs[stubKeys[index]])
 	})
 	return err

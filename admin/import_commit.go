@@ -191,11 +191,5 @@ func (c *committer) commitGaps(ctx context.Context, job *jobs.Job) error {
 		return err
 	}
 	writes, err := c.streams.ListGapWrites(ctx, c.engine.GetReader(), keys, timestamp)
-	return cmp.Or(err, transfer.CommitWrites(ctx, writes, func(ctx context.Context, addWrites func(*engine.Run) error) error {
-		_, err := job.RunBatch(ctx, func(batch *jobs.Batch) error {
-			batch.LogVersions(false)
-			return addWrites(batch.Run)
-		})
-		return err
-	}))
+	return cmp.Or(err, transfer.CommitMarkers(ctx, job, writes))
 }

@@ -6,7 +6,6 @@ import (
 	"sync"
 
 	"github.com/nuvola-fleet/ledger"
-	"github.com/nuvola-fleet/ledger/internal/base/background"
 	"github.com/nuvola-fleet/ledger/internal/engine"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
@@ -68,11 +67,6 @@ func SetReadOnly(ctx context.Context, db *ledger.DB, isReadOnly bool) error {
 			return err
 		}
 		// An attempt whose writes are all intents already needs no further write to commit.
-		return e.GetReader().Partitions.VisitHeads(ctx, keyrange.Set{{}}, func(ctx context.Context, view *partition.View, _ keyrange.Set) (*partition.View, error) {
-			return view, background.RunParallel(ctx, len(view.Intents), func(ctx context.Context, index int) error {
-				_, _, err := e.GetResolver().AbortAttempt(ctx, view.Intents[index].Attempt)
-				return err
-			})
-		})
+		return e.GetResolver().AbortIntents(ctx, keyrange.Range{}, func(*head.Intent) bool { return true })
 	})
 }

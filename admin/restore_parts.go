@@ -110,7 +110,7 @@ func (j *restoreJob) joinParts(ctx context.Context, partIndex int) (recordCount 
 	const maxLoadedPartCount = 32
 	for offset := 0; offset < len(eTags) && err == nil; offset += maxLoadedPartCount {
 		var parts []restoredPart
-		parts, err = collectParallel(ctx, min(maxLoadedPartCount, len(eTags)-offset), func(ctx context.Context, index int) (part restoredPart, err error) {
+		parts, err = background.MapParallel(ctx, min(maxLoadedPartCount, len(eTags)-offset), func(ctx context.Context, index int) (part restoredPart, err error) {
 			part, eTags[offset+index], err = tasks.loadResultAndETag(ctx, startIndex+offset+index)
 			return part, err
 		})

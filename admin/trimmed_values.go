@@ -11,7 +11,7 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/read"
 )
 
-// An erasure of the second release leaves no trace once retention has trimmed its versions. An
+// An erasure of version 0.2 leaves no trace once retention has trimmed its versions. An
 // increment with history therefore passes on every trim, and an import drops what the source lacks.
 
 // trimmedValues says that the source has none of the values under a floor that were written by maxTimestamp and had ended at the floor.

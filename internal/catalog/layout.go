@@ -191,13 +191,6 @@ func CutGroup(key string) (header GroupHeader, prefix string, isGrouped bool) {
 	return header, key[:len(key)-len(rest)], err == nil
 }
 
-// FindParentPrefix returns ParentScope.prefix for the parent of an internal key.
-func FindParentPrefix(key string) (prefix string, isGrouped bool) {
-	header, groupPrefix, isGrouped := CutGroup(key)
-	parent, _, _ := tuple.CutElements(key[len(groupPrefix):], header.ParentLength)
-	return groupPrefix + parent, isGrouped
-}
-
 // GetPattern selects the keys of l among those of its group.
 func (l Layout) GetPattern() keyrange.Pattern {
 	if l.Infix == "" {

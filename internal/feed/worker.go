@@ -151,10 +151,8 @@ func (w *worker) selectTimestamp(ctx context.Context, view *partition.View, s *s
 			older = append(older, in)
 		}
 	}
-	statuses := make([]head.Status, len(older))
-	err := background.RunParallel(ctx, len(older), func(ctx context.Context, index int) (err error) {
-		statuses[index], err = r.Resolver.GetStatus(ctx, view, &older[index].Owner)
-		return err
+	statuses, err := background.MapParallel(ctx, len(older), func(ctx context.Context, index int) (head.Status, error) {
+		return r.Resolver.GetStatus(ctx, view, &older[index].Owner)
 	})
 	var resolves []*head.Request
 	for _, status := range statuses {

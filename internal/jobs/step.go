@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 
-	"github.com/nuvola-fleet/ledger/internal/base/atomicmax"
 	"github.com/nuvola-fleet/ledger/internal/base/background"
 	"github.com/nuvola-fleet/ledger/internal/base/failure"
 	"github.com/nuvola-fleet/ledger/internal/engine"
@@ -59,16 +58,12 @@ func CommitTransaction(ctx context.Context, e *engine.Engine, run func(*engine.R
 }
 
 // loadMaxCommitTimestamp returns a timestamp at or above every acknowledged commit in keys.
-func loadMaxCommitTimestamp(ctx context.Context, e *engine.Engine, keys keyrange.Set) (uint64, error) {
-	var maxTimestamp atomicmax.Uint64
-	err := e.RunStep(ctx, stepName, func(ctx context.Context) error {
-		return e.GetResolver().Partitions.VisitHeads(ctx, keys, func(ctx context.Context, view *partition.View, part keyrange.Set) (*partition.View, error) {
-			timestamp, err := e.GetReader().FindMaxCommitTimestamp(ctx, partition.Segment{Keys: part.GetSpan(), View: view})
-			maxTimestamp.RaiseValue(timestamp)
-			return view, err
-		})
+func loadMaxCommitTimestamp(ctx context.Context, e *engine.Engine, keys keyrange.Set) (timestamp uint64, err error) {
+	err = e.RunStep(ctx, stepName, func(ctx context.Context) (err error) {
+		timestamp, err = e.GetReader().FindLastCommit(ctx, keys)
+		return err
 	})
-	return maxTimestamp.GetValue(), err
+	return timestamp, err
 }
 
 // AdvanceClocks keeps the commits that reach keys from now on above timestamp.

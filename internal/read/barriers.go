@@ -198,10 +198,8 @@ type barrierPart struct {
 func (r Reader) planBarriers(ctx context.Context, keys keyrange.Set, timeout time.Duration) (parts []barrierPart, err error) {
 	// The base revisions must be well above the watermarks.
 	freshness := partition.Freshness{MaxAge: r.Store.GetDelay(policy.Timeout(r.Settings.ResultRetention / 4))}
-	groups := make([][]partition.Segment, len(keys))
-	err = background.RunParallel(ctx, len(keys), func(ctx context.Context, index int) (err error) {
-		groups[index], err = r.Partitions.LoadRangeIntents(ctx, keys[index], freshness)
-		return err
+	groups, err := background.MapParallel(ctx, len(keys), func(ctx context.Context, index int) ([]partition.Segment, error) {
+		return r.Partitions.LoadRangeIntents(ctx, keys[index], freshness)
 	})
 	if err != nil {
 		return nil, err

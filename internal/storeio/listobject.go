@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/nuvola-fleet/ledger/internal/base/background"
-	"github.com/nuvola-fleet/ledger/internal/base/failure"
 	"github.com/nuvola-fleet/ledger/internal/format/codec"
 	"github.com/nuvola-fleet/ledger/internal/policy"
 	"github.com/nuvola-fleet/ledger/objectstore"
@@ -36,14 +35,12 @@ func (o ListObject[Item]) readObject(ctx context.Context) (items []Item, eTag ob
 	if err != nil {
 		return nil, objectstore.NoETag, err
 	}
-	d, err := codec.OpenEnvelope(o.Kind, object.Body)
-	if err == nil {
+	err = codec.DecodeObject(o.Name, o.Kind, object.Body, func(d *codec.Decoder) {
 		items = codec.GetList(d, o.GetItem)
 		d.GetUint() // The nonce.
-		err = d.FinishDecoding()
-	}
+	})
 	if err != nil {
-		return nil, objectstore.NoETag, &failure.ObjectError{Name: o.Name, Err: err}
+		return nil, objectstore.NoETag, err
 	}
 	return items, object.ETag, nil
 }

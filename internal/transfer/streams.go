@@ -7,11 +7,11 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/nuvola-fleet/ledger/internal/engine"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
 	"github.com/nuvola-fleet/ledger/internal/format/streams"
 	"github.com/nuvola-fleet/ledger/internal/format/tree"
+	"github.com/nuvola-fleet/ledger/internal/jobs"
 	"github.com/nuvola-fleet/ledger/internal/partition"
 	"github.com/nuvola-fleet/ledger/internal/read"
 )
@@ -147,13 +147,14 @@ func ListGapReversals(ctx context.Context, reader read.Reader, keys keyrange.Set
 	return writes, nil
 }
 
-// CommitWrites commits writes, which have no values, in as many calls of runTransaction as they need.
-func CommitWrites(ctx context.Context, writes []head.Write, runTransaction func(context.Context, func(*engine.Run) error) error) error {
+// CommitMarkers commits writes, which have no values, in as many batches of job as they need.
+func CommitMarkers(ctx context.Context, job *jobs.Job, writes []head.Write) error {
 	const maxWriteCount = 1024
-	for batch := range slices.Chunk(writes, maxWriteCount) {
-		err := runTransaction(ctx, func(run *engine.Run) error {
-			for _, write := range batch {
-				run.Transaction.AddWrite(write)
+	for chunk := range slices.Chunk(writes, maxWriteCount) {
+		_, err := job.RunBatch(ctx, func(batch *jobs.Batch) error {
+			batch.LogVersions(false)
+			for _, write := range chunk {
+				batch.Transaction.AddWrite(write)
 			}
 			return nil
 		})

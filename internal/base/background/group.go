@@ -49,12 +49,7 @@ func (g *Group) GetDraining() <-chan struct{} { return g.draining }
 
 // IsDraining reports whether Close has begun.
 func (g *Group) IsDraining() bool {
-	select {
-	case <-g.draining:
-		return true
-	default:
-		return false
-	}
+	return IsClosed(g.draining)
 }
 
 // StartGoroutine runs work that Close cancels without draining it. After Close, work
@@ -193,6 +188,15 @@ func IsClosed(channel <-chan struct{}) bool {
 
 // maxParallelism bounds the store requests of one call.
 const maxParallelism = 256
+
+// MapParallel is RunParallel that collects the results.
+func MapParallel[Result any](ctx context.Context, count int, compute func(context.Context, int) (Result, error)) ([]Result, error) {
+	results := make([]Result, count)
+	return results, RunParallel(ctx, count, func(ctx context.Context, index int) (err error) {
+		results[index], err = compute(ctx, index)
+		return err
+	})
+}
 
 // RunParallel calls work for each index below count and returns the first error,
 // which cancels the other calls.

@@ -139,6 +139,19 @@ func OpenEnvelope(expectedKind Kind, body []byte) (*Decoder, error) {
 	return d, nil
 }
 
+// DecodeObject passes the payload of body to decode, which must read all of it. An error names the object.
+func DecodeObject(name string, kind Kind, body []byte, decode func(*Decoder)) error {
+	d, err := OpenEnvelope(kind, body)
+	if err == nil {
+		decode(d)
+		err = d.FinishDecoding()
+	}
+	if err != nil {
+		return &failure.ObjectError{Name: name, Err: err}
+	}
+	return nil
+}
+
 // UpgradeEnvelope returns body with FormatVersion, for a kind whose payload is the same in BaseVersion.
 func UpgradeEnvelope(kind Kind, body []byte) ([]byte, error) {
 	d, err := OpenEnvelope(kind, body)

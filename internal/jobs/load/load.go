@@ -127,16 +127,13 @@ func (r Request) RunJob(ctx context.Context, client *storeio.Client, run Runner)
 
 func (j *Job) runUntilCanceled(ctx context.Context, run Runner) ([]string, json.RawMessage, error) {
 	ctx, cancel := context.WithCancel(ctx)
-	polled := make(chan struct{})
-	defer func() { cancel(); <-polled }()
-	go func() {
-		defer close(polled)
-		for background.SleepFor(ctx, cancellationPollInterval) == nil {
-			if current, err := readJob(ctx, j.Client, getRecordName(j.ID)); err == nil && current.IsCanceled {
-				cancel()
-			}
+	defer background.StartPeriodic(ctx, cancellationPollInterval, func() bool {
+		if current, err := readJob(ctx, j.Client, getRecordName(j.ID)); err == nil && current.IsCanceled {
+			cancel()
 		}
-	}()
+		return true
+	})()
+	defer cancel()
 	starts, result, err := run(ctx, j)
 	if result == nil {
 		result = json.RawMessage("{}")

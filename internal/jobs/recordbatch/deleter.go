@@ -79,10 +79,8 @@ func (d *Deleter) DeleteRecords(ctx context.Context, keys []string) error {
 	for slices.Sort(keys); len(keys) > 0; {
 		roundSize := d.GetRoundSize()
 		batches := slices.Collect(slices.Chunk(keys[:min(len(keys), roundSize)], roundSize/roundWidth))
-		nextSizes := make([]int, len(batches))
-		err := background.RunParallel(ctx, len(batches), func(ctx context.Context, index int) (err error) {
-			nextSizes[index], err = d.deleteBatch(ctx, batches[index])
-			return err
+		nextSizes, err := background.MapParallel(ctx, len(batches), func(ctx context.Context, index int) (int, error) {
+			return d.deleteBatch(ctx, batches[index])
 		})
 		if err != nil || len(keys) < roundSize {
 			return err

@@ -27,7 +27,7 @@ func (p *ParentScope) OmitTable(keys keyrange.Set, name string) keyrange.Set {
 }
 
 // SelectKeys returns the keys of p without those of the excluded collections.
-func (p *ParentScope) SelectKeys(excluded, droppedTables []string, includesIdempotency bool) (keys keyrange.Set) {
+func (p *ParentScope) SelectKeys(excluded, droppedTables []string, includesIdempotency bool) keyrange.Set {
 	var omitted []keyrange.Range
 	if !includesIdempotency {
 		omitted = append(omitted, p.GetIdempotencyKeys())
@@ -40,12 +40,7 @@ func (p *ParentScope) SelectKeys(excluded, droppedTables []string, includesIdemp
 	for _, name := range droppedTables {
 		omitted = append(omitted, p.GetCollectionKeys(catalog.TableTag, name))
 	}
-	for part, isOmitted := range keyrange.NewSet(omitted...).DivideRange(keyrange.ForPrefix(p.Prefix)) {
-		if !isOmitted {
-			keys = append(keys, part)
-		}
-	}
-	return keys
+	return keyrange.Set{keyrange.ForPrefix(p.Prefix)}.SubtractSet(keyrange.NewSet(omitted...))
 }
 
 func (p *ParentScope) GetCollectionKeys(kindTag, name string) keyrange.Range {

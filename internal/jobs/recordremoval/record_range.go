@@ -2,12 +2,9 @@ package recordremoval
 
 import (
 	"context"
-	"errors"
-	"fmt"
 
 	"golang.org/x/sync/semaphore"
 
-	"github.com/nuvola-fleet/ledger"
 	"github.com/nuvola-fleet/ledger/internal/engine"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
 	"github.com/nuvola-fleet/ledger/internal/jobs/removal"
@@ -50,13 +47,7 @@ func NewParentRange(e *engine.Engine, parent *ParentScope) *RecordRange {
 
 // RunScanningOperation calls run, which opens its own snapshots, and again if a removal has overtaken one of them.
 func RunScanningOperation(ctx context.Context, e *engine.Engine, name string, run func(context.Context) error) error {
-	const maxRunCount = 5
-	return e.RunUnboundedOperation(ctx, name, func(ctx context.Context) (err error) {
-		for range maxRunCount {
-			if err = run(ctx); !errors.Is(err, ledger.ErrHistoryUnavailable) {
-				return err
-			}
-		}
-		return fmt.Errorf("%w: %w", ledger.ErrRetryable, err)
+	return e.RunUnboundedOperation(ctx, name, func(ctx context.Context) error {
+		return removal.RepeatScan(func() error { return run(ctx) })
 	})
 }

@@ -2,7 +2,6 @@ package removal
 
 import (
 	"context"
-	"sync"
 	"time"
 
 	"github.com/nuvola-fleet/ledger/internal/base/background"
@@ -29,19 +28,14 @@ func (r Remover) RepeatPass(ctx context.Context, firstPassIndex, maxPassCount in
 
 // delayErasures only logs its failures: they cost a further pass, or delay erasures for up to policy.ErasureDelayDuration.
 func (r Remover) delayErasures(ctx context.Context, renewalDeadline time.Time) *Protection {
-	id, released := r.registry.NewProtectionID(), make(chan struct{})
-	storeDelay := func() {
+	id := r.registry.NewProtectionID()
+	storeDelay := func() bool {
+		if !time.Now().Before(renewalDeadline) {
+			return false
+		}
 		r.partitions.Telemetry.ReportFailure(ctx, "delay erasures", r.runStep(ctx, func(ctx context.Context) error { return r.registry.DelayErasures(ctx, id) }))
+		return true
 	}
 	storeDelay()
-	var renewal sync.WaitGroup
-	renewal.Go(func() {
-		for background.SleepUnless(ctx, policy.ErasureDelayRenewalInterval, released) == nil && !background.IsClosed(released) && time.Now().Before(renewalDeadline) {
-			storeDelay()
-		}
-	})
-	return &Protection{remover: r, id: id, stopRenewal: func() {
-		close(released)
-		renewal.Wait()
-	}}
+	return &Protection{remover: r, id: id, stopRenewal: background.StartPeriodic(ctx, policy.ErasureDelayRenewalInterval, storeDelay)}
 }

@@ -89,7 +89,7 @@ func runPlan(ctx context.Context, job *jobs.Job) (json.RawMessage, error) {
 		}
 		if len(reached.NextKey) == 0 {
 			if plan.EraseVersions != nil {
-				err = repeatScan(func() error { return plan.EraseVersions(ctx, job.Cutoff, stored.Timestamp) })
+				err = RepeatScan(func() error { return plan.EraseVersions(ctx, job.Cutoff, stored.Timestamp) })
 			}
 			return stored.Value, err
 		}
@@ -113,7 +113,7 @@ func runPlan(ctx context.Context, job *jobs.Job) (json.RawMessage, error) {
 func (p Plan) prepareTransaction(ctx context.Context, reached progress, cutoff uint64) (func(*jobs.Batch) error, error) {
 	keys := p.Keys.IntersectRange(keyrange.Range{Start: string(reached.NextKey)})
 	var deleteValues func(*Batch) error
-	err := repeatScan(func() (err error) {
+	err := RepeatScan(func() (err error) {
 		deleteValues, err = p.PrepareBatch(ctx, keys)
 		return err
 	})
@@ -133,8 +133,8 @@ func (p Plan) prepareTransaction(ctx context.Context, reached progress, cutoff u
 	}, err
 }
 
-// repeatScan calls scan, which opens its own snapshots, and again if a removal has overtaken one of them.
-func repeatScan(scan func() error) (err error) {
+// RepeatScan calls scan, which opens its own snapshots, and again if a removal has overtaken one of them.
+func RepeatScan(scan func() error) (err error) {
 	for range maxScanCount {
 		if err = scan(); !errors.Is(err, failure.ErrHistoryUnavailable) {
 			return err

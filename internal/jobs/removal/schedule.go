@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -113,16 +112,12 @@ func (r Remover) runDuePass(ctx context.Context, retention *Policy, s *schedule)
 	if isOwn, err := s.postponePass(ctx, policy.RetentionLeaseDuration); !isOwn {
 		return 0, err
 	}
-	var renewal sync.WaitGroup
-	done, startedAt := make(chan struct{}), time.Now()
-	renewal.Go(func() {
-		for isOwn := true; isOwn && background.SleepUnless(ctx, policy.RetentionLeaseDuration/3, done) == nil && !background.IsClosed(done); {
-			isOwn, _ = s.postponePass(ctx, policy.RetentionLeaseDuration) // Without the lease, another instance may run a pass too.
-		}
+	startedAt, stopRenewal := time.Now(), background.StartPeriodic(ctx, policy.RetentionLeaseDuration/3, func() bool {
+		isOwn, _ := s.postponePass(ctx, policy.RetentionLeaseDuration) // Without the lease, another instance may run a pass too.
+		return isOwn
 	})
 	err = r.ApplyPolicy(ctx, retention)
-	close(done)
-	if renewal.Wait(); err == nil {
+	if stopRenewal(); err == nil {
 		s.passStartMicros.Store(s.store.Settings.GetWallTime().Add(-time.Since(startedAt)).UnixMicro())
 	}
 	if err == nil || errors.Is(err, errSkippedRecord) {

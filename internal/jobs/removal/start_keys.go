@@ -84,8 +84,7 @@ func (r Remover) SelectErasedStarts(ctx context.Context, starts []string) ([]str
 
 // selectOrphanedStarts returns those of starts that have a prefix of a key of their purges, and share it with no remaining version.
 func (r Remover) selectOrphanedStarts(ctx context.Context, starts []string, listPurges func(ctx context.Context, start string) ([]head.Purge, error)) ([]string, error) {
-	orphaned, reader := make([]string, len(starts)), r.engine.GetReader()
-	reader.AcceptsErasures, reader.IgnoresFloors = true, true
+	orphaned, reader := make([]string, len(starts)), r.getRemnantReader()
 	err := background.RunParallel(ctx, len(starts), func(ctx context.Context, index int) error {
 		purges, err := listPurges(ctx, starts[index])
 		prefix := ""

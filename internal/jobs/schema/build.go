@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/nuvola-fleet/ledger/internal/base/background"
 	"github.com/nuvola-fleet/ledger/internal/catalog"
 	"github.com/nuvola-fleet/ledger/internal/engine"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
@@ -162,21 +161,8 @@ func raiseFence(ctx context.Context, e *engine.Engine, prefix, subject string, v
 // settleIntents returns when every attempt that had a write intent in keys is
 // committed or aborted. After a fence, no older writer can then commit there.
 func settleIntents(ctx context.Context, e *engine.Engine, keys keyrange.Range) error {
-	resolver := e.GetResolver()
 	return catalog.RunStep(ctx, e, func(ctx context.Context) error {
-		segments, err := resolver.Partitions.LoadRange(ctx, keys, resolver.Partitions.RequireFresh())
-		if err != nil {
-			return err
-		}
-		return background.RunParallel(ctx, len(segments), func(ctx context.Context, index int) error {
-			intents := segments[index].View.Intents
-			return background.RunParallel(ctx, len(intents), func(ctx context.Context, position int) (err error) {
-				if intents[position].HasWriteIn(keys) {
-					_, _, err = resolver.AbortAttempt(ctx, intents[position].Attempt)
-				}
-				return err
-			})
-		})
+		return e.GetResolver().AbortIntents(ctx, keys, func(in *head.Intent) bool { return in.HasWriteIn(keys) })
 	})
 }
 

@@ -279,13 +279,8 @@ func eraseDroppedEntries(ctx context.Context, e *engine.Engine, c *catalog.Catal
 
 // abortUnlockedReaders aborts the attempts whose intents, in any head, have a read of keys. The erasure would wait for their leases.
 func abortUnlockedReaders(ctx context.Context, e *engine.Engine, keys keyrange.Range) error {
-	return e.GetResolver().Partitions.VisitHeads(ctx, keyrange.Set{{}}, func(ctx context.Context, view *partition.View, _ keyrange.Set) (*partition.View, error) {
-		return view, background.RunParallel(ctx, len(view.Intents), func(ctx context.Context, index int) (err error) {
-			if in := &view.Intents[index]; slices.ContainsFunc(in.UnlockedReads, func(read head.Read) bool { return keys.OverlapsRange(read.Keys) }) {
-				_, _, err = e.GetResolver().AbortAttempt(ctx, in.Attempt)
-			}
-			return err
-		})
+	return e.GetResolver().AbortIntents(ctx, keyrange.Range{}, func(in *head.Intent) bool {
+		return slices.ContainsFunc(in.UnlockedReads, func(read head.Read) bool { return keys.OverlapsRange(read.Keys) })
 	})
 }
 

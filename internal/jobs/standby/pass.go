@@ -7,10 +7,9 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/nuvola-fleet/ledger/internal/base/background"
-	"github.com/nuvola-fleet/ledger/internal/base/failure"
 	"github.com/nuvola-fleet/ledger/internal/format/codec"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
+	"github.com/nuvola-fleet/ledger/internal/partition/bulk"
 	"github.com/nuvola-fleet/ledger/internal/registry"
 	"github.com/nuvola-fleet/ledger/internal/storeio"
 	"github.com/nuvola-fleet/ledger/objectstore"
@@ -46,18 +45,6 @@ func sealPayload(put func(*codec.Encoder)) []byte {
 	return codec.Envelope{Kind: codec.KindStandby, Version: codec.FormatVersion, IsTransient: true}.SealPayload(e.Bytes)
 }
 
-func openPayload(name string, body []byte, get func(*codec.Decoder)) error {
-	d, err := codec.OpenEnvelope(codec.KindStandby, body)
-	if err == nil {
-		get(d)
-		err = d.FinishDecoding()
-	}
-	if err != nil {
-		return &failure.ObjectError{Name: name, Err: err}
-	}
-	return nil
-}
-
 func (p stagedPass) encodePass() []byte {
 	return sealPayload(func(e *codec.Encoder) {
 		for _, number := range []uint64{p.Timestamp, p.CurrentAt, p.NextSequence, p.BlockCount} {
@@ -76,7 +63,7 @@ func getPassName(names storeio.Names) string { return names.GetStandbyPrefix() +
 
 func (r *Replica) decodePass(object objectstore.Object) error {
 	p := stagedPass{eTag: object.ETag}
-	err := openPayload(getPassName(r.getNames()), object.Body, func(d *codec.Decoder) {
+	err := codec.DecodeObject(getPassName(r.getNames()), codec.KindStandby, object.Body, func(d *codec.Decoder) {
 		p.Timestamp, p.CurrentAt, p.NextSequence, p.BlockCount = d.GetUint(), d.GetUint(), d.GetUint(), d.GetUint()
 		p.BlockPrefix, p.LastBlock, p.IsSealed, p.PrimaryFence = d.GetString(), getBlock(d), d.GetBool(), d.GetUint()
 		p.settings = settings{codec.GetList(d, registry.GetPolicy), d.GetUint()}
@@ -139,7 +126,7 @@ func (r *Replica) visitBlocks(ctx context.Context, visit func(block) error) erro
 		}
 		var requests block
 		if err == nil {
-			err = openPayload(name, object.Body, func(d *codec.Decoder) { requests = getBlock(d) })
+			err = codec.DecodeObject(name, codec.KindStandby, object.Body, func(d *codec.Decoder) { requests = getBlock(d) })
 		}
 		if err == nil {
 			err = visit(requests)
@@ -168,10 +155,7 @@ func (r *Replica) scrubScratch(ctx context.Context) error {
 	}
 	objects = slices.DeleteFunc(objects, func(info objectstore.ObjectInfo) bool {
 		isStaged := r.pass.BlockCount > 0 && strings.HasPrefix(info.Name, r.pass.BlockPrefix)
-		return info.Size == 0 || isStaged || !r.pass.IsSealed && info.Name >= laterPrefix && !strings.HasPrefix(info.Name, seedPrefix)
+		return isStaged || !r.pass.IsSealed && info.Name >= laterPrefix && !strings.HasPrefix(info.Name, seedPrefix)
 	})
-	return background.RunParallel(ctx, len(objects), func(ctx context.Context, index int) error {
-		_, _, err := client.SwapObject(ctx, storeio.Swap{Name: objects[index].Name, ExpectedETag: objects[index].ETag})
-		return err
-	})
+	return bulk.OverwriteObjects(ctx, client, objects)
 }

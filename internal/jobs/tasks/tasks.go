@@ -14,7 +14,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/nuvola-fleet/ledger/internal/base/background"
-	"github.com/nuvola-fleet/ledger/internal/base/failure"
 	"github.com/nuvola-fleet/ledger/internal/format/codec"
 	"github.com/nuvola-fleet/ledger/internal/storeio"
 	"github.com/nuvola-fleet/ledger/objectstore"
@@ -54,18 +53,13 @@ func (t Tasks) LoadResult(ctx context.Context, index int, decode func([]byte) er
 	if err != nil {
 		return objectstore.NoETag, err
 	}
-	d, err := codec.OpenEnvelope(codec.KindTask, object.Body)
-	if err == nil {
+	return object.ETag, codec.DecodeObject(t.getResultName(index), codec.KindTask, object.Body, func(d *codec.Decoder) {
 		result := make([]byte, d.GetRemainingSize())
 		d.GetFixed(result)
-		if err = decode(result); err != nil {
-			err = errors.Join(failure.ErrCorrupt, err)
+		if err := decode(result); err != nil {
+			d.RecordError(err.Error())
 		}
-	}
-	if err != nil {
-		return objectstore.NoETag, &failure.ObjectError{Name: t.getResultName(index), Err: err}
-	}
-	return object.ETag, nil
+	})
 }
 
 // StoreResult finishes a task, unless that has a result.
@@ -178,10 +172,7 @@ func (s *scheduler) startTasks(ctx context.Context, available []int) error {
 
 func (s *scheduler) releaseSlot() {
 	<-s.slots
-	select {
-	case s.finished <- struct{}{}:
-	default:
-	}
+	background.NotifyChannel(s.finished)
 }
 
 // runTask does nothing if the claim no longer has eTag.
@@ -194,17 +185,19 @@ func (s *scheduler) runTask(ctx context.Context, index int, eTag objectstore.ETa
 	} else if err != nil {
 		return err
 	}
-	ended := make(chan struct{})
-	var renewal errgroup.Group
-	renewal.Go(func() error { return c.renewUntil(ctx, ended) })
+	var renewalErr error
+	stopRenewal := background.StartPeriodic(ctx, claimRenewalInterval, func() bool {
+		renewalErr = c.renewClaim(ctx)
+		return renewalErr == nil
+	})
 	result, err := s.run(ctx, index)
 	if err == nil {
 		err = s.StoreResult(ctx, index, result)
 	}
-	if close(ended); err == nil {
+	if err == nil {
 		s.finishedCount.Add(1)
 	}
-	if renewalErr := renewal.Wait(); err != nil && !errors.Is(renewalErr, errClaimLost) {
+	if stopRenewal(); err != nil && !errors.Is(renewalErr, errClaimLost) {
 		c.releaseClaim(ctx)
 	}
 	return err
@@ -226,13 +219,6 @@ func (c *claim) renewClaim(ctx context.Context) error {
 	}
 	c.eTag = current.ETag
 	return nil
-}
-
-func (c *claim) renewUntil(ctx context.Context, ended <-chan struct{}) (err error) {
-	for err == nil && background.SleepUnless(ctx, claimRenewalInterval, ended) == nil && !background.IsClosed(ended) {
-		err = c.renewClaim(ctx)
-	}
-	return err
 }
 
 // releaseClaim spares the next process the claimTimeout, even if ctx has ended.

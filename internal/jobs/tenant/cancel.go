@@ -58,7 +58,7 @@ func revertChanges(ctx context.Context, job *jobs.Job) (json.RawMessage, error) 
 		}
 		writes, err := transfer.ListGapReversals(ctx, job.Engine.GetReader(), job.Scope.IntersectRange(r.Parent.GetLogKeys()), job.Cutoff, timestamp)
 		if err == nil {
-			err = writer.commitMarkers(ctx, slices.DeleteFunc(writes, func(write head.Write) bool { return !markers[write.Key] }))
+			err = transfer.CommitMarkers(ctx, job, slices.DeleteFunc(writes, func(write head.Write) bool { return !markers[write.Key] }))
 		}
 		if err != nil {
 			return nil, err

@@ -8,7 +8,6 @@ import (
 	"slices"
 
 	"github.com/nuvola-fleet/ledger"
-	"github.com/nuvola-fleet/ledger/internal/engine"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
 	"github.com/nuvola-fleet/ledger/internal/format/tree"
@@ -128,15 +127,4 @@ func (w *ParentWriter) isChangeWritten(change *ParentRecord, stored *tree.Entry,
 		return false, fmt.Errorf("%w: it has written %s since the start of the job", ErrParentChanged, w.Parent.DescribeRecord(change.Key))
 	}
 	return true, nil
-}
-
-// commitMarkers commits writes of the markers of streams.
-func (w *ParentWriter) commitMarkers(ctx context.Context, writes []head.Write) error {
-	return transfer.CommitWrites(ctx, writes, func(ctx context.Context, write func(*engine.Run) error) error {
-		_, err := w.job.RunBatch(ctx, func(batch *jobs.Batch) error {
-			batch.LogVersions(false)
-			return write(batch.Run)
-		})
-		return err
-	})
 }

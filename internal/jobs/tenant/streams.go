@@ -55,11 +55,11 @@ func (p *ParentParser) parseExpiries(line *parentLine) error {
 // commitGaps precedes the records of the import, so that no listing skips a removed event while they arrive.
 func (j *parentImport) commitGaps(ctx context.Context) error {
 	writes, err := j.streams.ListGapWrites(ctx, j.Engine.GetReader(), j.selected.IntersectRange(j.Parent.GetLogKeys()), j.ScanOptions.AsOf.Timestamp)
-	return cmp.Or(err, j.commitMarkers(ctx, writes))
+	return cmp.Or(err, transfer.CommitMarkers(ctx, j.job, writes))
 }
 
 // restoreGaps follows the records of the restore. It cancels the gaps that imports have stored since its snapshot.
 func (j *parentRestore) restoreGaps(ctx context.Context) error {
 	writes, err := transfer.ListGapReversals(ctx, j.Engine.GetReader(), j.selected.IntersectRange(j.Parent.GetLogKeys()), j.ScanOptions.AsOf.Timestamp, j.currentTimestamp)
-	return cmp.Or(err, j.commitMarkers(ctx, writes))
+	return cmp.Or(err, transfer.CommitMarkers(ctx, j.job, writes))
 }

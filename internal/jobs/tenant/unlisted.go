@@ -59,7 +59,7 @@ func (s *ParentSnapshot) mayHaveLostEntries(ctx context.Context, index *catalog.
 	}
 	timestamp := s.ScanOptions.AsOf.Timestamp
 	partitions := s.Engine.GetReader().Partitions
-	// Under a partial fingerprint, only erased records have lost entries, unless the third release has restored the database or an ancestor of it.
+	// Under a partial fingerprint, only erased records have lost entries, unless version 0.3 has restored the database or an ancestor of it.
 	ignoresPartialFingerprints := !index.IsUnique
 	if ignoresPartialFingerprints {
 		restoreTimestamp, err := bulk.FindRestoreTimestamp(ctx, partitions.Store, partitions.Directory.Names)

@@ -27,7 +27,7 @@ var backupMutations = []Mutation{
 		{"internal/format/head/read_only.go", ` || r == ReadOnlyRejection`, ``},
 	}},
 	{"read-only-leaves-intents", "admin", "TestPausedWriterCannotCommitInReadOnlyDatabase", []Edit{
-		{"admin/read_only.go", `len(view.Intents), func`, `0, func`},
+		{"admin/read_only.go", `func(*head.Intent) bool { return true }`, `func(*head.Intent) bool { return false }`},
 	}},
 	{"feed-skips-changes-after-restore", "admin", "TestFeedContinuesOnRestoredDatabase", []Edit{
 		{"internal/feed/origin.go", `&& !rewinds:`, `&& false:`},

@@ -14,7 +14,7 @@ import (
 )
 
 // FindRestoreTimestamp returns the timestamp up to which a database may be a copy of another, or 0.
-// Without an origin it is the load time, because earlier releases store none for an export of the second release.
+// Without an origin it is the load time, because earlier releases store none for an export of version 0.2.
 // With a damaged origin it is head.MaxTimestamp.
 func FindRestoreTimestamp(ctx context.Context, client *storeio.Client, names storeio.Names) (uint64, error) {
 	origin, err := directory.LoadOrigin(ctx, client, names)
@@ -50,7 +50,7 @@ func reclaimLoad(ctx context.Context, client *storeio.Client, loadID, currentID 
 	if storedID, err := directory.ReadDatabaseID(ctx, client); err != nil || storedID != currentID {
 		return err
 	}
-	return reclaimObjects(ctx, client, objects)
+	return OverwriteObjects(ctx, client, objects)
 }
 
 // ReclaimObjects overwrites the objects of l, which must be unable to create its database.
@@ -59,10 +59,11 @@ func (l Load) ReclaimObjects(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return reclaimObjects(ctx, l.Client, objects)
+	return OverwriteObjects(ctx, l.Client, objects)
 }
 
-func reclaimObjects(ctx context.Context, client *storeio.Client, objects []objectstore.ObjectInfo) error {
+// OverwriteObjects empties those of objects that have not changed since their listing.
+func OverwriteObjects(ctx context.Context, client *storeio.Client, objects []objectstore.ObjectInfo) error {
 	objects = slices.DeleteFunc(objects, func(info objectstore.ObjectInfo) bool { return info.Size == 0 })
 	return background.RunParallel(ctx, len(objects), func(ctx context.Context, index int) error {
 		_, _, err := client.SwapObject(ctx, storeio.Swap{Name: objects[index].Name, ExpectedETag: objects[index].ETag})

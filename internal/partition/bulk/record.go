@@ -4,7 +4,6 @@ import (
 	"context"
 	"encoding/hex"
 
-	"github.com/nuvola-fleet/ledger/internal/base/failure"
 	"github.com/nuvola-fleet/ledger/internal/format/codec"
 	"github.com/nuvola-fleet/ledger/internal/partition/directory"
 	"github.com/nuvola-fleet/ledger/internal/storeio"
@@ -39,18 +38,12 @@ func (r Record) encodeRecord() []byte {
 }
 
 func (r *Record) decodeRecord(object objectstore.Object) error {
-	d, err := codec.OpenEnvelope(codec.KindImport, object.Body)
-	if err == nil {
+	return codec.DecodeObject(r.Name, codec.KindImport, object.Body, func(d *codec.Decoder) {
 		d.GetFixed(r.DatabaseID[:])
 		if r.LoadTime, r.Version, r.eTag = d.GetUint(), d.GetVersion(), object.ETag; r.Version > codec.BaseVersion {
 			r.Job = []byte(d.GetString())
 		}
-		err = d.FinishDecoding()
-	}
-	if err != nil {
-		return &failure.ObjectError{Name: r.Name, Err: err}
-	}
-	return nil
+	})
 }
 
 // ReadRecord returns objectstore.ErrNotFound if no record has name.

@@ -39,17 +39,15 @@ func decodeListing(kind codec.Kind, name, firstStart string, object objectstore.
 
 func decodeAnyListing(kind codec.Kind, name string, object objectstore.Object) (listing, error) {
 	content := listing{eTag: object.ETag}
-	d, err := codec.OpenEnvelope(kind, object.Body)
-	if err == nil {
+	err := codec.DecodeObject(name, kind, object.Body, func(d *codec.Decoder) {
 		d.GetFixed(content.databaseID[:])
 		content.revision, content.end, content.starts = d.GetUint(), d.GetString(), codec.GetList(d, (*codec.Decoder).GetString)
 		if len(content.starts) == 0 || !slices.IsSorted(content.starts) {
 			d.RecordError("invalid start keys")
 		}
-		err = d.FinishDecoding()
-	}
+	})
 	if err != nil {
-		return listing{}, &failure.ObjectError{Name: name, Err: err}
+		return listing{}, err
 	}
 	return content, nil
 }

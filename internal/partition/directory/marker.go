@@ -1,7 +1,6 @@
 package directory
 
 import (
-	"github.com/nuvola-fleet/ledger/internal/base/failure"
 	"github.com/nuvola-fleet/ledger/internal/format/codec"
 )
 
@@ -55,8 +54,7 @@ func (m marker) encodeMarker() []byte {
 }
 
 func decodeMarker(body []byte) (m marker, err error) {
-	d, err := codec.OpenEnvelope(codec.KindProbe, body)
-	if err == nil {
+	err = codec.DecodeObject(creationMarkerName, codec.KindProbe, body, func(d *codec.Decoder) {
 		if m = newMarker(d.GetVersion()); d.GetRemainingSize() > 0 {
 			m.hasLegacyValues = d.GetBool()
 		}
@@ -69,10 +67,9 @@ func decodeMarker(body []byte) (m marker, err error) {
 				d.RecordError("invalid upgrade stage")
 			}
 		}
-		err = d.FinishDecoding()
-	}
+	})
 	if err != nil {
-		return marker{}, &failure.ObjectError{Name: creationMarkerName, Err: err}
+		return marker{}, err
 	}
 	return m, nil
 }

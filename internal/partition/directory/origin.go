@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 
-	"github.com/nuvola-fleet/ledger/internal/base/failure"
 	"github.com/nuvola-fleet/ledger/internal/format/codec"
 	"github.com/nuvola-fleet/ledger/internal/storeio"
 	"github.com/nuvola-fleet/ledger/objectstore"
@@ -46,16 +45,8 @@ func LoadOrigin(ctx context.Context, client *storeio.Client, names storeio.Names
 	if errors.Is(err, objectstore.ErrNotFound) {
 		return origin, nil
 	}
-	if err != nil {
-		return origin, err
-	}
-	d, err := codec.OpenEnvelope(codec.KindImport, object.Body)
 	if err == nil {
-		origin = getOrigin(d)
-		err = d.FinishDecoding()
+		err = codec.DecodeObject(names.GetOriginName(), codec.KindImport, object.Body, func(d *codec.Decoder) { origin = getOrigin(d) })
 	}
-	if err != nil {
-		return origin, &failure.ObjectError{Name: names.GetOriginName(), Err: err}
-	}
-	return origin, nil
+	return origin, err
 }
