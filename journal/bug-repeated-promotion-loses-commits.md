@@ -6,5 +6,8 @@ The repetition trusted the seal's flag, reported a lossless promotion without th
 **Fix.** The seal stores the version of the primary's read-only fence, read before the last pass. The promotion compares it directly before it stores the final checkpoint, which also covers a paused call.
 A check that the primary is read-only would not do, because the mode may have been turned off and on again.
 
-**Cost.** Two more reads of the primary's heads. Setting the mode again, as a concurrent promotion can, also changes the version, and the operator must then force a promotion that loses nothing.
-A forced repetition of a sealed promotion no longer reports that it was lossless. `ledger standby` still does not show the seal.
+**A false refusal followed.** Setting the mode again also changed the version, so one of two concurrent promotions could refuse the other's seal. Turning on a mode that is already on now keeps the version.
+
+**A planned promotion cannot finish a forced one.** A forced seal has no version, and the primary may have later commits. Only `--force` finishes it. `ledger standby` shows either seal.
+
+**Cost.** Two more reads of the primary's heads. A forced repetition of a sealed promotion no longer reports that it was lossless.

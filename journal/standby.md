@@ -31,16 +31,24 @@ A backup selects a timestamp that stands for an instant. Beside writers that tak
 
 ## Removals
 
+A purge leaves no version to copy, and a head forgets its ranges when it ends, because they name the erased keys. The standby must learn them another way.
+
 | Option | Why not |
 | --- | --- |
-| Log each purge for the standby | The log would name the erased keys. Either they stay while the standby is down, or the erasure waits for it |
+| A durable log of purges | It names the erased keys. Either they stay while the standby is down, or the erasure waits for it |
 | Replay the erasure's job | Its definition is destroyed when it completes |
 | Turn floors into purges | A floor in an index, or a joined one, covers keys that kept their history |
 | Repeat such ranges in every increment, as backups do | 42 MB per pass after one erasure among 100,000 records |
-| **Store the clock of each head's last purge, and compare that partition** | Chosen. It is exact, and only the pass after a purge pays |
+| Store the clock of a head's last purge, and compare that partition in both stores | Exact, and the first design. For a million keys the lag was 7.4 s, and a promotion took 11 to 20 s |
+| Keep keys or leaf bounds beside that clock | They would name erased keys too |
+| Compare only the tree nodes that changed | The standby's trees have other nodes, and a flush of buffers changes nodes everywhere |
+| **A log that lives for seconds, with the comparison as the fallback** | Chosen |
 
-The comparison reads the whole partition in both stores, and the lag includes that. It was 7.4 s for a million keys, so frequent erasures in large partitions miss a lag of 5 s.
-Limiting it to ended versions was not built. Backups could use the same clock to stop repeating their indexes.
+A head lists the IDs and clocks of its last 32 purges. The remover writes the purges to one object before it starts them, and removes those of an erasure before that completes.
+Each replicator reads the object twice a second and keeps its entries in memory. With the entry, a pass compares only the ranges of an erasure, and repeats a trim as a trim.
+Without it, the pass compares the partition. The log is thus only a hint: a lost or damaged entry costs time, and the primary never waits.
+
+A purge takes seconds on the standby too, mostly waiting to reclaim objects. It changes no checkpoint, so it runs beside the later passes, each of which stages it again. A promotion waits for it.
 
 **Wrong guesses.** The first three were found by `TestStandbyHasVersionsAndRemovalsOfItsPrimary`, which compares the two databases under random removals:
 
@@ -48,6 +56,11 @@ Limiting it to ended versions was not built. Backups could use the same clock to
 - That an erased value can end at the key's next version. The purge then took that version too if it was a deletion. The standby adds a deletion of its own, and purges both.
 - That a table's cached catalog is safe. Fences reveal an outdated one, and a standby has none, so an index was empty after a drop. A reader now reads the catalog again at each new checkpoint.
 - That a scan may hold its mutex during the PUT of a block. Virtual time then stood still in two of three benchmark runs, which finished once the PUT was outside it.
+- That one check of a primary's floor is enough. The standby divides its keys differently, so each of its heads under that floor needs the check.
+
+## Settings
+
+A pass carries the retention policies and the maximum clock offset. The promotion stores them. Before that, the standby removes only what the primary has removed.
 
 ## Readers
 
@@ -55,9 +68,11 @@ A head's clock no longer proves that it has all versions below it, so a standby'
 
 ## Figures
 
-[Task costs](../docs/benchmarks/task-costs.md#standby) has them: a lag p99 of 2.2 s at 600 publishes per second, and promotions of under 3 s at any measured size.
+[Task costs](../docs/benchmarks/task-costs.md#standby) has them: a lag p99 of about 2 s, with or without erasures. A promotion takes under 3 s, and about 7 s during an erasure.
 On the shared machine, `publish` p99 was 3,108 ms without a standby and 441 ms with one, which shows only its load.
 
 ## Limits
 
 After the first copy, one process does all the work of a pass. Dividing it by key range would need a barrier among the processes in every pass.
+After a removal that no replicator saw, the next pass or the promotion reads the affected partitions completely.
+All erasures of a replicated database update one object, which bounds their rate. That bound has not been measured.
