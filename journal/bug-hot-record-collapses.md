@@ -36,5 +36,17 @@ An earlier try to reproduce it failed. Scenario tests disable combining by defau
 Eight closures of 200 ms, which end up taking locks, turned combining on in three of three runs. The rate fell to 6 to 17 for 15 s, and 6 to 22 racers failed, against none without them.
 The racers then recovered, so the lasting collapse is still not reproduced.
 
+**A regression in store-only mode.** Traces of that test showed racers that timed out without any slow closure. A bisection led to the commit that gave each head one long-lived writer.
+Two closures of one instance had shared the PUT that won a race, but only because the old queue's goroutine was slow to start. The new writer sent the first Commit at once, and the second needed another PUT.
+A local Commit now waits for up to 5 ms while the next closure of its key has the turn (`expectsSuccessorLocked`).
+
+| 300 racers on 150 instances for 60 s of virtual time, one run each | Alone: commits, failures, requests each | Beside 24 slow closures |
+| --- | --- | --- |
+| Before | 1,044; 15; 55 | 913; 45; 71 |
+| With the wait | 1,582; 0; 32 | 1,254; 15; 50 |
+
+Version 0.4 made 1,982 commits in 75 s. `hot-closure` stayed at 23 to 24 commits/s, which is why it had missed the loss.
+Before that fix, three changes of the backoff lowered the 79 failures of 75 s only to between 41 and 56, and were dropped: a shorter one for calls older than the winner, one near the deadline, and a new check of the ticket after each round.
+
 **Tests.** `TestContendedClosuresCommitBesideAdds` and `TestContendedClosuresCommitLargeValue` had about 260 and 900 of 1,000 calls refused, and now have none.
 `TestRacersOfStoreOnlyModeCommitBesideLockingClosures` is an expected failure.

@@ -34,9 +34,26 @@ func (t *Table) OrderRequests(now time.Time, view *delivery.View, requests []*de
 			}
 		}
 	}
+	if len(commits) == len(requests) && t.expectsSuccessorLocked(now, commits) {
+		return nil
+	}
 	commits, clock := t.selectDueCommitsLocked(now, commits, view.Clock, maxOtherTimestamp)
 	t.clockBounds[view.Keys.Start] = max(clock, maxOtherTimestamp) + uint64(len(others))
 	return slices.Concat(resolves, commits, others)
+}
+
+// expectsSuccessorLocked reports whether commits, which have just arrived from this instance, wait for the closure that has the turn after
+// them. Without an owner each PUT is a race with other instances, and its winner commits all that it carries.
+func (t *Table) expectsSuccessorLocked(now time.Time, commits []*delivery.Pending) bool {
+	hasSuccessor := false
+	for _, p := range commits {
+		m := t.members[p.Request.Owner.ID]
+		if p.IsForwarded || p.WasSent || m.hasEnded() || now.Sub(p.EnqueuedAt) >= t.getDelay(policy.TurnRecheckInterval) {
+			return false
+		}
+		hasSuccessor = hasSuccessor || slices.ContainsFunc(m.queues, func(q *keyQueue) bool { return q.running != nil && q.running.sequence > m.sequence })
+	}
+	return hasSuccessor
 }
 
 // blocksMembersLocked reports whether an intent, which may be nil, has locks or writes a key that has a queue.

@@ -109,3 +109,31 @@ func TestBackoffOnSeveralKeysDelaysNoOtherTurn(t *testing.T) {
 		}
 	})
 }
+
+func TestLocalCommitWaitsBrieflyForRunningSuccessor(t *testing.T) {
+	runWithTable(t, func(f fixture) {
+		acquireTurn := func(id byte) *delivery.Pending {
+			commit := &head.Request{Kind: head.KindCommit, Writes: []head.Write{{Key: "key"}}, MaxTimestamp: head.MaxTimestamp}
+			commit.Owner.ID[0] = id
+			request := Request{Transaction: commit.Owner.ID, RewrittenKeys: []string{"key"}, WaitTimeout: time.Hour, TurnTimeout: time.Hour}
+			if _, err := f.AcquireTurn(f.t.Context(), request, func() (*delivery.View, error) { return f.view, nil }); err != nil {
+				t.Fatal(err)
+			}
+			return delivery.NewPending(commit)
+		}
+		requireDueCount := func(name string, age time.Duration, expected int, requests ...*delivery.Pending) {
+			if count := len(f.OrderRequests(time.Now().Add(age), f.view, requests)); count != expected {
+				t.Errorf("%s: dueCount=%d, expected %d", name, count, expected)
+			}
+		}
+		first := acquireTurn(1)
+		f.NoticeRequest(first, f.view)
+		requireDueCount("without a successor", 0, 1, first)
+		second := acquireTurn(2)
+		requireDueCount("while the successor runs", 0, 0, first)
+		requireDueCount("after the interval", time.Duration(policy.TurnRecheckInterval), 1, first)
+		requireDueCount("beside another request", 0, 2, first, delivery.NewPending(&head.Request{Kind: head.KindCommit}))
+		f.NoticeRequest(second, f.view)
+		requireDueCount("with the successor's Commit", 0, 2, first, second)
+	})
+}
