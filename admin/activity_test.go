@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -15,6 +16,7 @@ import (
 	"github.com/nuvola-fleet/ledger/admin"
 	"github.com/nuvola-fleet/ledger/internal/base/background"
 	"github.com/nuvola-fleet/ledger/internal/base/config"
+	"github.com/nuvola-fleet/ledger/internal/delivery/peer/memnet"
 	"github.com/nuvola-fleet/ledger/internal/engine"
 	"github.com/nuvola-fleet/ledger/internal/format/codec"
 	"github.com/nuvola-fleet/ledger/ledgertest"
@@ -167,12 +169,32 @@ func TestActivityFindsThrottledInstance(t *testing.T) {
 	})
 }
 
+// storeWithoutViewers makes its instance miss every viewer, as a wrong clock does.
+type storeWithoutViewers struct{ objectstore.Store }
+
+func (s storeWithoutViewers) GetObject(ctx context.Context, name string, cachedETag objectstore.ETag) (objectstore.Object, error) {
+	if strings.Contains(name, "/activity/") {
+		return objectstore.Object{}, objectstore.ErrNotFound
+	}
+	return s.Store.GetObject(ctx, name, cachedETag)
+}
+
 func TestActivityListsOwnerWithoutReportAsSilent(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		f := startObservedFleet(t, true)
-		synctest.Wait()
-		// With a wrong clock that bypasses all corrections, it ignores the viewer, and stays in the roster.
-		engine.UnwrapHandle(f.instances[0].DB).GetResolver().Settings.GetWallTime = func() time.Time { return time.Now().Add(-10 * time.Minute) }
+		f, network := &observedFleet{t: t, database: ledgertest.NewDatabase(t)}, memnet.NewNetwork(1, memnet.Conditions{Delay: time.Millisecond})
+		withNode := func(settings *config.Config) { settings.Peers = network.AddNode() }
+		store := faultstore.NewStore(f.database.GetStore(), faultstore.Profile{MinLatency: usualStoreLatency, MaxLatency: usualStoreLatency}, 1)
+		t.Cleanup(store.Close)
+		silent, err := ledger.OpenDatabase(t.Context(), storeWithoutViewers{store}, withNode)
+		mustSucceed(t, err)
+		t.Cleanup(func() { mustSucceed(t, silent.Close(context.Background())) })
+		f.instances = []*ledgertest.Instance{{DB: silent}, f.database.OpenInstance(withNode), f.database.OpenInstance(withNode)}
+		f.setLatency(1, usualStoreLatency)
+		f.setLatency(2, usualStoreLatency)
+		time.Sleep(10 * time.Second) // The instances have joined.
+		for index := range f.instances {
+			f.startWriter(index, fmt.Sprint("tenant-", index), 500*time.Millisecond)
+		}
 		for _, index := range []int{1, 2} {
 			if err := admin.DrainMember(t.Context(), f.instances[index].DB, f.getAddress(index)); err != nil {
 				t.Fatal(err)

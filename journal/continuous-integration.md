@@ -18,19 +18,25 @@ Nine mutations named a batch of simulation seeds, and one survived.
 Six of the nine exist to show that the simulation's clients can detect a fault. Their scripts therefore use those clients and their checks, with the random faults off.
 The first script for a superseded tombstone passed on its mutation: the suspended compaction had planned its step before the key was written again.
 
+Each mutation then ran 6 times, and 25 or 100 times more by its cost. `instance-publishes-erased-start-key` survived 27 of 100 runs after failing in all 6, and now has a unit test.
+
 ## Tests
+
+Every test ran between 1 and 100 times, by its cost, and the simulations and benchmarks up to 20 times more.
 
 | Test | Finding | Now |
 | --- | --- | --- |
 | `TestStoreOnlyModeNeedsMoreStoreCapacityThanPeerMode`: 25% of the publishes succeeded, expected 40% | No regression. Version 0.4 has a median of 75% and a minimum of 46% in 190 runs, and this version 75% and 48%. The window had 4 s and 118 calls, and the calls in flight fail together. In runs of 36 s, both versions have single windows near 50% between windows of 75%. The 25%, with 22 unknown outcomes, did not recur in 490 runs | 55% in a window of 24 s. 30 runs have 70 to 79% |
 | `TestReadOfBusyHeadsStoresShortBarriers`: a commit took 798 ms, expected 750 | 13 of 90 runs exceed 550 ms. The wrong guess was the barriers: most slow commits start after their removal. A trace showed their head moving to another group of combiners | One group. 120 runs stay below 550 ms, and the bound is 650 ms |
 | `TestAuditOfMixedFleetHasNoViolation` | Found by reading: a slow start could use up the 4 s before a required kind of round | Each kind runs at least once |
+| `TestLargeTransactionsDoNotOverflowSlot` | It sometimes stores more than the 1,000 objects that a helper listed | The helper reads every page |
+| `TestActivityListsOwnerWithoutReportAsSilent` | A rare data race: it replaced the clock of a running instance after `synctest.Wait`, which orders only earlier accesses | The instance's store hides the viewers |
 
 ## Duration
 
 The steps took 18,000 s of CPU time, which is 9.4 minutes on 32 cores. The race tests took 8,500 s of that, in four shards per package, and the longest shard took 776 s on one core.
 
-- The race tests now run in shards of five from one queue, and the simulation divides its seeds among workers there too.
+- The race tests now run in shards of five from one queue, and the simulation divides its seeds among workers there too. Five consecutive tests per shard gave one of 712 s on a busy machine, because costly tests are neighbors. They are now interleaved.
 - Three sequences of steps overlap, instead of three stages that each waited for their slowest package.
 - The mutations use the ordinary build cache, and all share one build. Their own cache compiled the module a further time.
 - `nice` for the race tests was rejected: it would starve those that use real time.

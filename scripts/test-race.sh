@@ -15,7 +15,15 @@ export output_directory shard_size GORACE=atexit_sleep_ms=0
 build_shards() {
   cd "$2"
   go test -race -vet=off -c -o "$output_directory/$1.test" .
-  "$output_directory/$1.test" -test.list '^(Test|Example|Fuzz)' | xargs -r -n "$shard_size" | tr ' ' '|' |
+  # Neighboring tests have similar costs, so they go to different shards.
+  "$output_directory/$1.test" -test.list '^(Test|Example|Fuzz)' | awk -v size="$shard_size" '{ names[NR] = $0 } END {
+    count = int((NR + size - 1) / size)
+    for (first = 1; first <= count; first++) {
+      shard = names[first]
+      for (next_index = first + count; next_index <= NR; next_index += count) shard = shard "|" names[next_index]
+      print shard
+    }
+  }' |
     while read -r names; do printf '%s\n' "$1" "$2" "^($names)\$"; done >"$output_directory/$1.shards"
 }
 
