@@ -22,6 +22,7 @@ type Result struct {
 
 // Pending is a request in the queue of a head. The head's writer owns the fields until Done is closed.
 type Pending struct {
+	// Request may be replaced by the writer, so the submitter keeps its own pointer.
 	Request *head.Request
 	// Freshness applies to a revision on which a failed condition is reported without a PUT.
 	Freshness Freshness

@@ -140,14 +140,14 @@ func (o *Owner) applyRequest(ctx context.Context, view *delivery.View, f *forwar
 	if f.extent != nil && f.extent.Count > 0 && !background.IsClosed(p.Done) {
 		o.prefetchReply(ctx, o.revisions.retainStoredView(view), f.extent)
 	}
-	return o.waitForResult(ctx, view.Keys.Start, p)
+	return o.waitForResult(ctx, view.Keys.Start, p, f.request.Kind)
 }
 
 // waitForResult refuses a write that is still in no PUT shortly before its deadline. Its caller then knows that it has not applied.
-func (o *Owner) waitForResult(ctx context.Context, start string, p *delivery.Pending) (delivery.Result, error) {
+func (o *Owner) waitForResult(ctx context.Context, start string, p *delivery.Pending, kind head.RequestKind) (delivery.Result, error) {
 	var withdrawal <-chan time.Time
 	margin := overload.GetWithdrawalMargin(time.Until(p.Deadline), o.store.GetSlowRoundTrip(), o.Overload.GetLag())
-	if p.Request.Kind == head.KindCommit && !p.Deadline.IsZero() && p.Priority < overload.PriorityInDoubt {
+	if kind == head.KindCommit && !p.Deadline.IsZero() && p.Priority < overload.PriorityInDoubt {
 		withdrawal = time.After(time.Until(p.Deadline) - margin)
 	}
 	for {

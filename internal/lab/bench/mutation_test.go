@@ -120,6 +120,8 @@ func TestChecksReportMutations(t *testing.T) {
 				options.LoadFactor, options.ReadFactor = 30, 0
 			case test.workload == "listing":
 				options.LoadFactor = 1
+			case test.workload == "churn":
+				options.ReadFactor = 1
 			default:
 				options.ReadFactor = 0
 			}

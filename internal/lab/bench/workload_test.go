@@ -23,7 +23,7 @@ func newTestOptions(workload string) Options {
 	options.Workload, options.Scale, options.InstanceCount, options.RecordCount = workload, 0.001, 4, 1000
 	options.WarmUp, options.Duration, options.ReadFactor = time.Second, 4*time.Second, 0.5
 	if workload == "churn" || workload == "listing" {
-		options.RecordCount, options.LoadFactor = 200, 0.2
+		options.RecordCount, options.LoadFactor, options.ReadFactor = 200, 0.2, 1
 	}
 	return options
 }
