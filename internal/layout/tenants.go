@@ -16,7 +16,7 @@ type heavyTenant struct {
 // findHeavyTenant judges the owned head h by the sample transactions.
 // The cost of a plan weighs operations by their rate, so it would keep a few of those behind the many of that tenant.
 func (c *Conditions) findHeavyTenant(h *head.Head, transactions []*transaction, rate float64) heavyTenant {
-	const minLargeShare = 1.0 / 3
+	const minLargeShare = 0.25
 	if !c.HasOwners {
 		return heavyTenant{}
 	}
@@ -33,7 +33,9 @@ func (c *Conditions) findHeavyTenant(h *head.Head, transactions []*transaction, 
 	}) {
 		minRatio = saturationRatio // Below that, a merge would remove a bound that divides its transactions.
 	}
-	if share*rate <= minRatio*c.Settings.TargetDemand && (share < minLargeShare || !c.refusesLargeWrites(h)) {
+	// A head takes large transactions in bursts, and may refuse some, so their sampled share is only a lower bound.
+	isBulk := share >= minLargeShare && slices.ContainsFunc(transactions, func(sampled *transaction) bool { return sampled.isLarge() && keys.ContainsKey(sampled.Keys[0]) })
+	if share*rate <= minRatio*c.Settings.TargetDemand && !isBulk {
 		return heavyTenant{}
 	}
 	return heavyTenant{keys, slices.DeleteFunc(h.EncloseSpan(keys), func(separator string) bool {

@@ -111,12 +111,7 @@ func (p Prefetcher) prefetchStoredHead(ctx context.Context, start string) error 
 	if err != nil {
 		return err
 	}
-	return background.RunParallel(ctx, len(view.LiveRoot), func(ctx context.Context, index int) (err error) {
-		if pointer := &view.LiveRoot[index]; pointer.Height > 0 {
-			_, err = p.manager.Objects.GetNode(ctx, pointer.ID)
-		}
-		return err
-	})
+	return p.manager.Objects.FetchInnerNodes(ctx, view.LiveRoot)
 }
 
 // prefersPeerNodes reports whether a read should call a peer, although cached is recent enough for it.

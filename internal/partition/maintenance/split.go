@@ -16,6 +16,7 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
 	"github.com/nuvola-fleet/ledger/internal/format/tree"
+	"github.com/nuvola-fleet/ledger/internal/policy"
 	"github.com/nuvola-fleet/ledger/objectstore"
 )
 
@@ -153,6 +154,11 @@ func (s *Service) createOwnedHead(ctx context.Context, link head.Link) error {
 	if err != nil || s.heads.GetView(link.Start) != nil {
 		return err
 	}
+	s.Tasks.StartGoroutine(func(ctx context.Context) { // The requests that wait for the head search these nodes for their inserts.
+		ctx, cancel := context.WithTimeout(ctx, policy.PrefetchTimeout)
+		defer cancel()
+		_ = s.objects.FetchInnerNodes(ctx, view.LiveRoot) // The request that needs a node reports its error.
+	})
 	view.Sequence, view.RequestedAt = s.heads.GetSequence(), time.Now()
 	if view.ETag, err = s.store.PutIdempotently(ctx, s.heads.GetName(link.Start), object.Body, objectstore.NoETag); err == nil {
 		s.unwritten.Add(strings.Clone(link.Start), struct{}{})

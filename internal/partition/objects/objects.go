@@ -138,6 +138,16 @@ func (o *Store) requestNode(ctx context.Context, id tree.ObjectID) (*tree.Node, 
 	return nil, err
 }
 
+// FetchInnerNodes caches the inner nodes in root.
+func (o *Store) FetchInnerNodes(ctx context.Context, root tree.Root) error {
+	return background.RunParallel(ctx, len(root), func(ctx context.Context, index int) (err error) {
+		if pointer := &root[index]; pointer.Height > 0 {
+			_, err = o.GetNode(ctx, pointer.ID)
+		}
+		return err
+	})
+}
+
 // GetReadAheadBudget implements tree.BudgetedSource.
 func (o *Store) GetReadAheadBudget() *semaphore.Weighted { return o.readAheadBudget }
 
