@@ -59,7 +59,6 @@ after a flush. At the next decision they were 0.5 s old, and 256 transactions of
 
 ## What remains
 
-- Neighbors with few requests stay in a bulk writer's first or last head, which then takes about the byte target.
-- The other orgs' p99 exceeded 1.5 times their baseline in two of seven runs, at 1.58 and 1.86. The seconds until the split, and the split itself, are most of that.
+- Neighbors with few requests stayed in a bulk writer's first or last head, and their p99 exceeded 1.5 times their baseline in two of seven runs. [Tenant bounds](tenant-isolation.md) followed.
 - A writer just above what one head takes can be merged again for latency once its pieces are below the byte target, and then splits again. This was not measured.
 - A lone writer in store-only mode has no byte target. It splits for a flush backlog, as before.

@@ -103,3 +103,12 @@ Concurrent updates are still refused at times, probably for the scheduling lag o
 - Ascending keys that are 2 s out of order split a new range before the gap has grown, into up to 42 heads.
 - A head that is never written is never checked for a merge.
 - The reads inside a transaction are known only by their count and the length of a common prefix.
+
+## Five times the load
+
+One run of 1,200 instances on real machines began with 83 heads, which reached 720 requests per second each. The changes have run only in tests of the rule.
+
+| Observation | Change |
+| --- | --- |
+| The heads spent 32 s of credit above the threshold, at 450 KB each, with a `publish` p50 of 320 ms | Above 256 KiB, credit lasts half as long. A burst of 12 s still splits nothing |
+| They then split into about 200, and 35 merges followed in 50 s at the same load | A new piece starts with a peak demand of at least the target. Two take 160 s or more to decay to a merge |

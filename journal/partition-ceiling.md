@@ -32,20 +32,46 @@ At 3,000 publishes per second a flush took 290 to 480 ms, moved 2 MB, and wrote 
 | 4,500 for 3 s | Not run | None failed, and p99 up to 395 ms |
 | 5,000 and 6,000 for 7 s | Not run | Collapse after 3 s. 2.5% and 4% failed |
 
-The target of 6,000 is not met. At 5,000 the intake fell while the head was below its limit. The probable cause is the owner's limit of 2,048 running calls, which a delay of 0.4 s fills.
+## From 4,500 to 6,000
+
+The suspected cause of that collapse was the owner's limit of 2,048 running calls. It was one of several. The table has one org at 6,000 per second, from the third second of six,
+with all changes and without one. The p99 of a single run varies by about 40 ms.
+
+| Without | p99, ms | PUT bytes, MB/s | Reason for the change |
+| --- | --- | --- | --- |
+| Nothing | 166 | 65 | |
+| Placeholders for the next flush | 414 | 94 | A flush with a backlog stores them beside its nodes and lists them as garbage, so they are ordinary spares, which erasures and sweeps already handle. The next flush needs no reservation and no confirmation. Flushes take 115 to 320 ms instead of 290 to 480, for 20% more PUTs |
+| Outstanding node PUTs of three times the head | 364 | 81 | A flush writes about four times its entries, and 1 MiB per round trip was its limit |
+| Timely hedges, and the eviction of replaced nodes, above 1 MiB | 206 | 71 | One lost node PUT had made a flush take 810 ms. The replaced nodes of 2 s exceeded the cache |
+| Returning a queued write's handler | 210 | 68 | It matters only in a stall. See the polls of real processes below |
+| Filters of IDs and keys | 251 | 63 | They save CPU time, which is free here. On real processes, settling requests fell from 5 to 15% of the owner's time to about 1% |
+| Retaining four revisions of any size | 170 | 63 | A head above the budget of 8 MiB was summarized for each reply, which was 14% of all CPU time in a run that reached that size |
+
+| Further change | Reason |
+| --- | --- |
+| A reply has only the intents on its request's keys | With a unique and a time-ordered index in one head, encoding and decoding those between them took 29% of all CPU time at 3,000 per second |
+| Each slice answers an absence search from its own revision | The second key used to need the first one's revision, which the owner of a large head had dropped. The waiting reads then repeated that call one at a time, and the p99 was 1.5 to 2.5 s in two of three runs |
+
+A time-ordered index at 6,000 per second, in a new database on 12 peers, had a p99 of 297 to 366 ms from the third second, and no failure.
+
+## Real processes
+
+`ledger bench fleet --peers --api table --scale 1 --top-orgs 1 --records 1 --instance-cpus 4 --instance-memory 512` on one machine of 32 cores, in three alternating runs:
+
+| Load | Figure | Before | After |
+| --- | --- | --- | --- |
+| 6,000 publishes/s on 24 instances | Publishes answered | 0.2 to 8% | 31 to 39% |
+| | Polls answered | 30 to 90% | 99.7 to 99.9% |
+
+That load saturates the machine: the median instance used 0.9 cores, and the busiest 1.2. So it shows an overload, and not the ceiling.
+Encoding and decoding heads was 5 to 7% of the busiest instance's time, applying requests 5 to 7%, and system calls 12 to 16%.
 
 ## Options that were not built
 
 | Option | Estimate |
 | --- | --- |
-| Reserve the next flush's names during this one, so that the claiming PUT is the confirmation | 130 of 350 ms, or 1.6 times the ceiling with a smaller head. Sweeps must then spare names from before the claim |
+| Name the next flush's placeholders after a later revision | An erasure lists only the epochs up to the present one, and would miss them |
 | Start the next flush when the nodes are stored, before they are installed | 13%. An entry still stays for a whole flush and one interval |
-| More than 1 MiB of outstanding node PUTs | 100 ms. That limit [ended a collapse](peer-full-load.md) of real storage nodes |
 | Store the values of many transactions in one object outside the head | It halves the bytes of a publish. It needs a new format, and a way to erase one value of such an object |
-| Split the tenant | [No gain](layout-by-bytes.md#what-failed) if its bytes go to one ascending range. A tenant with random keys is split |
-
-## The next limits
-
-- An owner encodes, hashes and decodes a head of 3 to 5 MB twenty times per second. On real machines that binds before the size limit.
-- The reply to a Prewrite has all intents between its first and last key. With a unique index and a time-ordered one in one head, those replies took a quarter of all CPU time.
-- Statuses, results and intents are lists with linear searches. At 4,000 requests per second they have 1,000 to 5,000 items, and the searches took 12% of all CPU time.
+| Replies from callbacks, without a goroutine per queued write | It would lift the bound of 4,096 queued writes, which 15,000 per second reach in 270 ms |
+| Split the tenant for its owner's CPU | Each piece would take a request of every publish. [No gain](layout-by-bytes.md#what-failed) if its bytes go to one ascending range either. A tenant with random keys is split |

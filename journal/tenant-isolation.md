@@ -1,0 +1,42 @@
+# Isolating tenants
+
+Figures are in virtual time, with 12 peers on the standard profile, and from single runs unless a count is given.
+
+## Problem
+
+A head refused writes by their size alone. Beside one org with 6,000 small publishes per second, 14% of the other orgs' publishes failed, and their p50 was 2.4 s.
+The [layout rule](layout-rule.md) did not help. It weighs operations by their rate, and wants an eighth of them on each side of a separator. So a few neighbors stayed with that org.
+
+## Decision
+
+A tenant is a key prefix: the parent in a group, a table, an index, or two path segments of a raw key. A wrong guess changes only which writes are refused first.
+
+| Mechanism | Reason |
+| --- | --- |
+| A full head reserves a quarter more for light tenants | It needs no state, because a tenant's buffered entries are contiguous. It holds in both modes |
+| One tenant gets three quarters of an owner's queue. A backlog refuses only a tenant that has most of it | Each PUT takes the whole queue, so serving tenants in turn would change nothing. Admission decides |
+| That refusal is an outcome, with the tenant's name | Callers answer an ordinary refusal by throttling all their writes to the head. An outcome costs an Abort, so a tenant that is alone in the queue still gets the ordinary one |
+| A split puts a heavy tenant between its own bounds, whatever the cost rule says | Of the rule's separators, it keeps only those inside that tenant |
+
+## Results
+
+| Beside | The other orgs' p99, ms | Their baseline |
+| --- | --- | --- |
+| 6,000 publishes/s of one org, in 3 runs of 5 to 6 s that include its split | 245 to 283, none failed | 135 to 322, over 2 s |
+| A burst of 8,000 publishes in 0.2 s | 215. The burst had 484 refusals, and all its retries committed | 246 |
+| The export, deletion, import and erasure of an org with 12,000 records | 309, 227, 241 and 256 | 246 |
+| 4.7 MB/s in transactions of 234 KB, in 24 runs | 174 to 239, none failed. 20 runs were within 1.5 times | 124 to 203 |
+
+## What failed
+
+| Attempt | Result |
+| --- | --- |
+| Adding the tenant's bounds to all separators of the rule | The rule assumed the full head's capacity for the neighbors too, and cut them off their unique index. Their p50 was 111 to 116 ms instead of 82 in two of three runs |
+| Letting a light tenant pass any backlog | Behind a stalled PUT, its outcome became unknown instead of retryable. It now passes only while the head serves writes |
+| Bounds only from a rate of 1,200 | On real machines, the rule cut an org with 690 publishes/s among its idempotency records, to keep an eighth of the operations below. That rate now applies only if a bound divides the tenant's own transactions |
+
+## What remains
+
+**In a database of one partition, a bulk writer can raise the others' p99 by more than half.** Their baseline is a commit of one PUT, with a p99 of 123 to 200 ms.
+Any split separates half of them from their unique index, and two PUTs have a p99 of about 175 ms. The split delays another 50 to 70 commits beyond 195 ms, and one lost PUT of the
+large head up to 50, of the 120 that a p99 of 20 s allows. Not splitting would pass in virtual time, where bytes are free, and would send 2 MB with each PUT of the neighbors.
