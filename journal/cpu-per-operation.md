@@ -108,3 +108,52 @@ The last row would meet the target, but only because the stand-in applies a PUT 
 - I predicted 2.5% for bypassing the caller's queue, from its share of the profile. It gained 0.6%.
 - I expected most of the gain from fewer calls. Those gave 4%, and waking fewer threads gave the rest.
 - A run under `perf` takes 10% more CPU time, which I first read as a regression.
+
+## Version 0.5, with read leases
+
+The target was 0.7 of version 0.4's CPU time. **It is missed: 0.87.** Three alternating runs of
+`fleet --peers --api table --scale 0.1 --records 3000000 --warm-up 25s --duration 15s` on 32 idle cores, without a violation:
+
+| Figure | `94799d98` | `6f390b3d` with `--read-leases` |
+| --- | --- | --- |
+| µs per operation | 1,062; 941; 918 | 814; 821; 834 |
+| Calls per operation | 1.64 | 1.58 |
+| MB from the store; between peers | 999 to 1,006; 278 | 529 to 555; 346 |
+| Peak MiB | 179 to 184 | 203 to 204 |
+
+The benchmark's own code in the instances is unchanged. Leases alone had saved nothing on real machines: 890 against 898 µs.
+
+### Roofline
+
+A leased poll wakes a thread three times: for its request, at the replica, and for the reply. With the other operations that is about 4 wake-ups and 3.2 socket writes per operation.
+`perf` counted 3.5 sleeps in the poller, **1.4 wake-ups of a second thread and 0.9 of the monitor thread**. The kernel has 31% of the samples, allocation and collection about 15%, and the benchmark's pipe and checks under 10%.
+No other function has 3%. So 0.7 would need about a quarter of all user code gone, or a design with fewer messages than one call per read.
+
+### Changes
+
+Runs of identical builds differed by up to 5% on the loaded machine, which is more than most of these changes gain. The table therefore has what each one removed from a profile or a counter, and **no timing of its own**.
+
+| Change | Removed |
+| --- | --- |
+| Leased replies carry the clock reading. See [the fleet's size](fleet-size.md) | About 0.13 calls per operation among 120 instances: those that no other counter explains |
+| [Polls use the predicted ETag](put-copies.md) | The body of most polls, which were three quarters of all GETs. Its MD5 costs 0.3% |
+| Replicas get their part of a new upper node | About half of the bytes from the store |
+| `background.Scope`: no context, channel or timer until a call blocks | Part of the 5% in package `context`, and the hedge's timer |
+| A write deadline is set only when the socket is full | 0.9% |
+| `GrowStack` no longer clears 20 KiB per call and 10 KiB per handler | 0.3% on the caller's side |
+| Replies below 512 bytes are not compressed, and none is copied to be decompressed | Part of 2.4% |
+| A read of one key shares no load, and a reply updates its cache item in place and seldom reads the clocks | Part of 2.3% |
+| Together: allocations per operation, with the warm-up and the benchmark's | 255 (56 KB) in version 0.4, and 191 (42 KB) now |
+
+**Scopes.** A waiting goroutine has to learn of a cancellation, which would arm every scope above it. A call to a method that usually takes under 12.5 ms therefore waits without that for up to 50 ms, until
+the peer's watchdog runs. Only the application's own cancellation, and `Close`, are noticed that late. The first rule used the ping delay, which false alarms raise. Few calls qualified, and a run side by side showed no gain: 637 against 634 µs.
+
+### Not built
+
+| Idea | Reason |
+| --- | --- |
+| The connection's reader runs the handler until that blocks | About 2%. Each connection would keep a large stack, and a handler that blocks without its context would delay pings |
+| One watchdog timer that is never reset | Its resets cause 0.25 of the 1.4 wake-ups. But it would fire 20 to 40 times per second, which costs as much. Sharing the 50 ms sample of the lag would delay failure detection |
+| A reply with only the value of one key | About 4%, for a second implementation of floors, fences and deletions |
+| Cached signatures and checksums for the polls and copies of one PUT | 0.8% and 1% |
+| A faster store stand-in | At five times the load it took 56 cores, its profile is flat, and it sent 4.2 GB/s. Fewer downloads gain more |
