@@ -7,14 +7,31 @@ type bufferSizeBound struct {
 	head *Head
 	// maxGrowth bounds the bytes that requests have added to size.
 	size, maxGrowth int
+	// heavyTenants has the limit that the entries of each are known to exceed. Only an edit removes entries.
+	heavyTenants map[string]int
 }
 
 // exceedsSize reports whether the buffers of h have more than limit bytes. It sums them only if the bound does not decide that.
 func (b *bufferSizeBound) exceedsSize(h *Head, limit int) bool {
-	if b.head != h || b.maxGrowth > 0 && b.size+b.maxGrowth > limit {
+	if b.head != h || b.size <= limit && b.size+b.maxGrowth > limit {
 		*b = bufferSizeBound{head: h, size: GetEntriesSize(h.Live) + GetEntriesSize(h.History)}
 	}
 	return b.size > limit
+}
+
+// exceedsTenantSize is Contents.exceedsTenantSize for the head of the last exceedsSize. Thousands of writes of one tenant may wait for a flush.
+func (b *bufferSizeBound) exceedsTenantSize(tenant string, limit int) bool {
+	if b.heavyTenants[tenant] >= limit {
+		return true
+	}
+	if !b.head.exceedsTenantSize(tenant, limit) {
+		return false
+	}
+	if b.heavyTenants == nil {
+		b.heavyTenants = map[string]int{}
+	}
+	b.heavyTenants[tenant] = limit
+	return true
 }
 
 // addRequest records that r has been applied. intentGrowth is the result of getIntentGrowth before that.

@@ -41,8 +41,8 @@ func (h *Head) isOverloaded(r *Request, environment *Environment) bool {
 	if len(r.Writes) == 0 && r.Kind != KindCopy || !environment.buffers.exceedsSize(h, shape.MaxHeadSize) {
 		return h.hasTooManyDeletions(r)
 	}
-	isLight := len(r.Writes) > 0 && r.GetSize() <= maxSmallRequestSize && !h.exceedsTenantSize(r.GetTenant(), shape.MaxHeadSize/lightTenantRatio)
-	return !isLight || environment.buffers.exceedsSize(h, shape.MaxHeadSize+shape.MaxHeadSize/reservedSpaceRatio) || h.hasTooManyDeletions(r)
+	return len(r.Writes) == 0 || r.GetSize() > maxSmallRequestSize || environment.buffers.exceedsTenantSize(r.GetTenant(), shape.MaxHeadSize/lightTenantRatio) ||
+		environment.buffers.exceedsSize(h, shape.MaxHeadSize+shape.MaxHeadSize/reservedSpaceRatio) || h.hasTooManyDeletions(r)
 }
 
 // NewTenantRefusal returns the outcome of a write whose tenant has more than its share of a head.

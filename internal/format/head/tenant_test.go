@@ -34,3 +34,19 @@ func TestFullHeadRefusesItsHeaviestTenantFirst(t *testing.T) {
 		}
 	}
 }
+
+// The requests of one revision share the result for their tenant, so that a full head sums its entries once.
+func TestRevisionSumsEntriesOfHeavyTenantOnce(t *testing.T) {
+	environment, heavy := &Environment{Settings: config.NewConfig()}, &Request{Writes: []Write{{Key: "korgs/a/2"}}}
+	h := &Head{Contents: Contents{Live: []tree.Entry{{Key: "korgs/a/1", Value: strings.Repeat("v", environment.Settings.MaxHeadSize)}}}}
+	for range 2 {
+		if !h.isOverloaded(heavy, environment) {
+			t.Fatal("isOverloaded=false, expected the result of the first sum")
+		}
+		h.Live = nil
+		environment.buffers.addRequest(heavy, 0)
+	}
+	if environment.buffers.addRequest(&Request{Edit: &Edit{}}, 0); h.isOverloaded(heavy, environment) {
+		t.Error("isOverloaded=true after an edit, expected a new sum")
+	}
+}
