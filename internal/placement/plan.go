@@ -116,6 +116,16 @@ func (w *worker) countUnit(unit *plannedUnit, sign int) {
 	}
 }
 
+// getSlowdownCost keeps an idle member of a slow machine from looking like the best destination.
+func (w *worker) getSlowdownCost() float64 {
+	return math.Sqrt(w.Slowdown) * math.Pow(max(w.PeakSlowdown/maxSpareSlowdown, 1), slowMemberRatio)
+}
+
+// isSlowFor reports whether unit should leave w for a faster member, even if w has no other. A head may be the cause of its owner's lag.
+func (w *worker) isSlowFor(unit *plannedUnit) bool {
+	return w.IsSlowOwner && unit.isBusyHead() || w.IsSlow && unit.load >= busyLoad && (!unit.isHead() || w.IsOnSlowHost)
+}
+
 // isCrowded reports whether w would need several rounds to shed its units, as after the start of a fleet.
 func (w *worker) isCrowded() bool { return w.busyHeadCount > 1 || len(w.units) > 2 }
 
@@ -174,6 +184,9 @@ func (p *planner) reassignUnits(orphans []*plannedUnit, getHealth HealthFunc) {
 	acceptAll := func(*worker) bool { return true }
 	for _, unit := range orphans {
 		server, best := p.findServer(unit.ID, getHealth), p.findDestination(unit, acceptAll)
+		if server != nil && best != nil && server.getSlowdownCost() > slowMemberRatio*best.getSlowdownCost() {
+			server = nil
+		}
 		// The replicas of a member move more cheaply than its only head.
 		if server != nil && (best == nil || unit.isHead() && server.busyHeadCount == 0 ||
 			(!unit.isBusyHead() || best.busyHeadCount > 0) && !isGain(server.load+unit.load, best.load+unit.load)) {
@@ -206,7 +219,7 @@ func (p *planner) findDestination(unit *plannedUnit, isEligible func(*worker) bo
 		if !w.IsReady || best != nil && hasConflict && !bestHasConflict {
 			continue
 		}
-		cost := (w.load + unit.load + hostLoadShare**w.hostLoad) * math.Sqrt(w.Slowdown)
+		cost := (w.load + unit.load + hostLoadShare**w.hostLoad) * w.getSlowdownCost()
 		isBetter := best == nil || hasConflict != bestHasConflict || cost < bestCost || cost == bestCost && best.StartedAt.Before(w.StartedAt)
 		if isBetter && w.ID != unit.Member && isEligible(w) {
 			best, bestCost, bestHasConflict = w, cost, hasConflict
@@ -220,7 +233,7 @@ func (p *planner) balanceLoad() {
 	remainingCount := 1 + len(p.workers)/membersPerMove
 	p.updateMinLoad()
 	for _, source := range slices.SortedStableFunc(slices.Values(p.workers), func(first, second *worker) int { return cmp.Compare(second.load, first.load) }) {
-		for !source.hasMoved && (source.isDrained || (len(source.units) > 1 || source.IsSlowOwner) && remainingCount > 0) {
+		for !source.hasMoved && (source.isDrained || (len(source.units) > 1 || source.IsSlowOwner || source.IsSlow) && remainingCount > 0) {
 			unit, destination := p.selectMove(source)
 			if unit == nil {
 				break
@@ -245,7 +258,7 @@ func (p *planner) updateMinLoad() {
 	}
 }
 
-// selectMove returns a head that source slows, or the unit whose move leaves the lowest peak load, or nil. Of two such units it returns the lighter.
+// selectMove returns a unit that source slows, or the unit whose move leaves the lowest peak load, or nil. Of two such units it returns the lighter.
 func (p *planner) selectMove(source *worker) (best *plannedUnit, bestDestination *worker) {
 	var bestPeak float64
 	sourceLoad := source.load
@@ -254,9 +267,9 @@ func (p *planner) selectMove(source *worker) (best *plannedUnit, bestDestination
 	}
 	for _, unit := range source.units {
 		isAlone := !slices.ContainsFunc(source.units, func(other *plannedUnit) bool { return other != unit && other.load >= busyLoad })
-		if source.IsSlowOwner && unit.isBusyHead() && !p.staying[unit.ID] {
+		if source.isSlowFor(unit) && (!p.staying[unit.ID] || source.IsOnSlowHost) {
 			if faster := p.findDestination(unit, func(w *worker) bool {
-				return !w.hasMoved && w.busyHeadCount == 0 && w.Slowdown <= 1 && w.HasSpareCPU && w.load < unit.load
+				return !w.hasMoved && w.busyHeadCount == 0 && w.Slowdown <= 1 && w.PeakSlowdown < slowLagRatio && w.HasSpareCPU && (w.load < unit.load || source.IsSlow)
 			}); faster != nil {
 				return unit, faster
 			}
@@ -292,7 +305,7 @@ func (p *planner) selectSpares() (spares []MemberID) {
 	}
 	candidates := slices.DeleteFunc(slices.Clone(p.workers), func(w *worker) bool {
 		_, isSpare := slices.BinarySearch(p.table.Spares, w.ID)
-		return !w.IsReady || w.Slowdown > 2*maxSpareSlowdown || w.Slowdown > maxSpareSlowdown && !isSpare
+		return !w.IsReady || max(w.Slowdown, w.PeakSlowdown) > 2*maxSpareSlowdown || max(w.Slowdown, w.PeakSlowdown) > maxSpareSlowdown && !isSpare
 	})
 	slices.SortStableFunc(candidates, func(first, second *worker) int {
 		return cmp.Or(cmp.Compare(first.headCount, second.headCount), second.StartedAt.Compare(first.StartedAt))

@@ -38,9 +38,15 @@ type MemberState struct {
 	HasSpareCPU bool
 	// IsSlowOwner means that it performs clearly worse than the other owners of busy heads.
 	IsSlowOwner bool
+	// IsSlow means that it is too slow for any unit.
+	IsSlow bool
 	// Slowdown is the lag of the member and its machine, divided by that of the median member.
-	Slowdown  float64
-	StartedAt time.Time
+	Slowdown float64
+	// PeakSlowdown is its highest recent value.
+	PeakSlowdown float64
+	// IsOnSlowHost means that all members of its machine lag, so that none of its units is the cause.
+	IsOnSlowHost bool
+	StartedAt    time.Time
 }
 
 // Snapshot is the state of a fleet.
@@ -74,15 +80,18 @@ type Tracker struct {
 	members map[MemberID]*trackedMember
 	// stays has the units that have moved lately, without their loads.
 	stays map[UnitLoad]stay
+	// decayedAt is the time of the members' peakSlowdown.
+	decayedAt time.Time
 }
 
 type trackedMember struct {
 	report                *Report
 	reportedAt, startedAt time.Time
-	// slowSince is zero unless markSlowMembers has found the member a slow owner in each snapshot since.
-	slowSince time.Time
-	isLeaving bool
-	backoff   Backoff
+	// slowSince is zero unless markSlowMembers has found the member slow in each snapshot since.
+	slowSince              time.Time
+	peakSlowdown           float64
+	isLeaving, isUnhealthy bool
+	backoff                Backoff
 }
 
 // RecordReport replaces the earlier report of the same member.
@@ -115,7 +124,11 @@ func (t *Tracker) RecordMoves(units []Unit, now time.Time) {
 	}
 	for _, unit := range units {
 		key := UnitLoad{Unit: unit.ID, Head: unit.Head}
-		t.stays[key] = t.stays[key].extendStay(now)
+		previous := t.stays[key]
+		if source := t.members[unit.Member]; source == nil || source.isLeaving || source.isUnhealthy {
+			previous.duration = 0 // A failover does not show that the unit slows its member.
+		}
+		t.stays[key] = previous.extendStay(now)
 	}
 }
 
@@ -135,6 +148,7 @@ func (t *Tracker) TakeSnapshot(observations []Observation, minLag time.Duration,
 				reports[index], state.IsBusy = member.report, isLagging(member.report.MeanLag, medianLag, minLag)
 				state.HasSpareCPU = member.report.MeanLag < minLag
 			}
+			member.isUnhealthy = state.Health != Healthy
 			isFit := state.Health == Healthy && !state.IsBusy
 			member.backoff.UpdateBackoff(!isFit, minReadyDelay, now)
 			readyDelays[index] = max(member.backoff.getRemainingTime(now), minReadyDelay-now.Sub(member.startedAt).Truncate(minReadyDelay))
@@ -145,6 +159,7 @@ func (t *Tracker) TakeSnapshot(observations []Observation, minLag time.Duration,
 		snapshot.Members = append(snapshot.Members, state)
 	}
 	markSlowMembers(snapshot.Members, reports)
+	t.updatePeakSlowdowns(snapshot.Members, now)
 	t.confirmSlowOwners(snapshot.Members, now)
 	// If most members have just started, or pause now and then, the better half must still take work.
 	medianDelay := GetMedian(reporterDelays)
@@ -154,7 +169,7 @@ func (t *Tracker) TakeSnapshot(observations []Observation, minLag time.Duration,
 	return snapshot
 }
 
-// confirmSlowOwners clears IsSlowOwner until nearly all members have reported again. The first reports of a common overload look the same.
+// confirmSlowOwners clears IsSlowOwner and IsSlow until nearly all members have reported again. The first reports of a common overload look the same.
 func (t *Tracker) confirmSlowOwners(states []MemberState, now time.Time) {
 	var reportTimes []time.Time
 	for _, state := range states {
@@ -164,9 +179,10 @@ func (t *Tracker) confirmSlowOwners(states []MemberState, now time.Time) {
 	}
 	slices.SortFunc(reportTimes, time.Time.Compare)
 	for index := range states {
-		if state, member := &states[index], t.members[states[index].ID]; state.IsSlowOwner {
+		if state, member := &states[index], t.members[states[index].ID]; state.IsSlowOwner || state.IsSlow {
 			member.slowSince = cmp.Or(member.slowSince, now)
-			state.IsSlowOwner = reportTimes[len(reportTimes)/10].After(member.slowSince)
+			isConfirmed := reportTimes[len(reportTimes)/10].After(member.slowSince)
+			state.IsSlowOwner, state.IsSlow = state.IsSlowOwner && isConfirmed, state.IsSlow && isConfirmed
 		} else if member != nil {
 			member.slowSince = time.Time{}
 		}
