@@ -84,4 +84,6 @@ The GETs include that instance's prefetches. The runs had 64 stripes.
 | `BuildIndex` of a count | 1.3 s | 13 to 16 s, 5,050 PUTs |
 | `VerifyIndexes` of the count and an index with two entries per record | 144 to 184 ms | 108 to 110 s in two runs, 10,240 GETs |
 
-The verification and the scan use a quarter of a core, so they mostly wait for the store. That is the largest gap, and it is open.
+The verification and the scan used a quarter of a core. A page reads 2,048 records, 256 at a time and in order, so all running reads waited for the same one or two leaves.
+They now start spread over the page (`RunInterleaved`). In one run each, side by side, the scan fell from 35.0 to 10.0 s and the verification from 110 to 56 s, with the same GETs.
+Pages still follow each other, which is the largest remaining gap.

@@ -377,7 +377,7 @@ func (s *Session) getStatus(ctx context.Context, p *pin, in *head.Intent) (statu
 // GetEntries returns the committed version of each key, reading in parallel.
 func (s *Session) GetEntries(ctx context.Context, keys ...string) ([]tree.Entry, error) {
 	entries, batches := make([]tree.Entry, len(keys)), s.reader.groupKeys(ctx, keys)
-	err := background.RunParallel(ctx, len(keys), func(ctx context.Context, index int) (err error) {
+	err := background.RunInterleaved(ctx, len(keys), func(ctx context.Context, index int) (err error) {
 		entries[index], err = s.getEntry(ctx, keys[index], batches[keys[index]])
 		return err
 	})

@@ -145,7 +145,7 @@ func (r Reader) listReferencedWrites(ctx context.Context, view *partition.View, 
 // immutable, so the read advances no clock and needs no validation.
 func (r Reader) GetVersions(ctx context.Context, references []VersionReference) ([]tree.Entry, error) {
 	entries, freshness := make([]tree.Entry, len(references)), r.Partitions.RequireFresh()
-	err := background.RunParallel(ctx, len(references), func(ctx context.Context, index int) error {
+	err := background.RunInterleaved(ctx, len(references), func(ctx context.Context, index int) error {
 		reference := references[index]
 		extent := head.Extent{Keys: keyrange.ForKey(reference.Key), Count: 1}
 		view, err := r.Partitions.LoadExtent(ctx, extent, partition.Freshness{})
