@@ -42,7 +42,7 @@ Members on one machine share a clock, so a call between them, or of a member to 
 | No lease | Safe, but the option would silently do nothing in a small deployment |
 | The store's clock | It needs the request that the lease saves |
 | Infer it from the five references of the fleet's time | Not built. They prefer different addresses, and the pods of one node have those too |
-| **One clock, once every worker of the roster has reported this machine** | Chosen, and stated in the guarantees. A worker that does not answer counts as remote, so losing the witness costs the lease, not the check |
+| **One clock, once every member of the roster has reported this machine** | Chosen, and stated in the guarantees. A member that does not answer counts as remote, so losing the witness costs the lease, not the check |
 
 ## Measurements
 
@@ -60,7 +60,7 @@ Strong reads without leases took 61 to 65 ms at the median in the alternating ru
 | `ScanHistory` accepts a lease | `history` p50 59 to 15 |
 | [Replicas get parts of upper nodes](read-tail.md) | `poll` p99 18 to 5, `history` p50 15 to 3, $56,800 to $55,300 |
 
-Both of the last figures are near a step. About 0.8% of the polls and 45% of the histories fetch a leaf, so a larger dataset returns them to a store round trip.
+Both of the last figures are near a step. About 0.8% of the polls and 45% of the histories fetch a leaf, so a larger dataset returns them to a store round trip. With a warm-up of only 25 s, the `poll` p99 was 24 to 28 ms.
 The p99 of the other reads is a leaf, or a PUT of their keys. On 120 instances on separate machines at five times the load per instance, before the last two changes, `poll` took 4 / 75 ms, and `publish` 165 / 291 against 157 / 257.
 
 ### What failures cost
@@ -105,6 +105,7 @@ No simulation stops a clock. The kinds of faults that other systems have reporte
 - Leases were withdrawn once, for a listing that repeated a key. It used no lease: the pollers had only created [a slice of one key](bug-single-key-slice-repeats-keys.md). I suspected the bounds of joined trees, because both
   failures followed a merge. Replays of a seed diverge within seconds, so 200 had passed. With an assertion of the order in the scanner, the seed failed in a remote tree within a minute, and passed 600 times with the fix.
 - `history` gained nothing, and I blamed its intents and the search for a cut. `ScanHistory` simply did not ask for a lease.
+- I took only workers as witnesses, because clients are short-lived. With all workers on one machine and clients on two others, an independent model-run test then got stale reads after each hidden pause. Any member is a witness now.
 
 ## Left open
 

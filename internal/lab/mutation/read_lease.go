@@ -40,6 +40,9 @@ var readLeaseMutations = []Mutation{
 		{peerPackage + "/node_parts.go", `partKey{part.ID, bounds}`, `partKey{id: part.ID}`},
 		{peerPackage + "/node_parts.go", `Get(partKey{id, n.bounds})`, `Get(partKey{id: id})`},
 	}},
+	{"lease-witness-is-no-client", scenarios, "TestFleetOnOneMachineUsesLeasesUntilAnotherMachineJoins", []Edit{
+		{leaseWitnessFile, `if !known[member] {`, `if !known[member] && member.IsWorker() {`},
+	}},
 	{"lease-accepts-later-clock-reading", scenarios, "TestLeaseIsNotUsedWithClockReadingAfterItsRenewal", []Edit{{leaseClockFile, ` || readingAge < age`, ``}}},
 	{"lease-holder-ignores-put-in-flight", scenarios, "TestLeasedReadSeesPutThatAppliesWithoutReply", []Edit{
 		{leaseHolderFile, `[]Invalidation{{revision, l.pendingKeys}}`, `nil`},

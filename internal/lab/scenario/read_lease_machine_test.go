@@ -67,23 +67,27 @@ func TestStoppedClockOfSharedMachineGivesNoStaleRead(t *testing.T) {
 }
 
 func TestFleetOnOneMachineUsesLeasesUntilAnotherMachineJoins(t *testing.T) {
-	runOnMachines(t, []uint64{1, 1, 1, 1, 1}, func(f *leasedFleet) {
-		f.removeSlices()
-		f.readUntilLeased(f.owner, "a1")
-		startedAt := time.Now()
-		f.owner.requireValues("a1=old")
-		requireEqual(f.t, "duration of a read at the holder", time.Since(startedAt), 0)
+	for _, isWorker := range []bool{true, false} {
+		runOnMachines(t, []uint64{1, 1, 1, 1, 1}, func(f *leasedFleet) {
+			f.removeSlices()
+			f.readUntilLeased(f.owner, "a1")
+			startedAt := time.Now()
+			f.owner.requireValues("a1=old")
+			requireEqual(f.t, "duration of a read at the holder", time.Since(startedAt), 0)
 
-		f.openMember(append(f.getOptions(2), ledger.WithoutPeerWork())...)
-		f.readUntilLeased(f.owner, "a1") // A client is no witness.
-
-		f.addRemoteWorker()
-		f.readUntilLeased(f.owner, "a1")
-		time.Sleep(scenario.RoundTrip)
-		f.readUntilLeased(f.owner, "a1")
-		f.stopClock(f.owner)
-		f.suspendHolder()
-		f.operator.commitValues("a1=new")
-		f.owner.requireValues("a1=new")
-	})
+			if isWorker {
+				f.addRemoteWorker()
+			} else {
+				f.openMember(append(f.getOptions(2), ledger.WithoutPeerWork())...)
+				time.Sleep(joinTime)
+			}
+			f.readUntilLeased(f.owner, "a1")
+			time.Sleep(scenario.RoundTrip)
+			f.readUntilLeased(f.owner, "a1")
+			f.stopClock(f.owner)
+			f.suspendHolder()
+			f.operator.commitValues("a1=new")
+			f.owner.requireValues("a1=new")
+		})
+	}
 }

@@ -88,13 +88,13 @@ func (t *Topology) iteratePeers(current *view, startIndex int) iter.Seq[MemberID
 	}
 }
 
-// IterateOtherWorkers yields the other workers of the roster, whatever their health, in order of ID from the one after this instance.
-func (t *Topology) IterateOtherWorkers() iter.Seq[MemberID] {
+// IterateOtherMembers yields the other members of the roster, whatever their health, in order of ID from the one after this instance.
+func (t *Topology) IterateOtherMembers() iter.Seq[MemberID] {
 	ids := t.view.Load().ids
 	startIndex, _ := slices.BinarySearch(ids, t.self.ID)
 	return func(yield func(MemberID) bool) {
 		for offset := range ids {
-			if id := ids[(startIndex+offset)%len(ids)]; id != t.self.ID && id.IsWorker() && !yield(id) {
+			if id := ids[(startIndex+offset)%len(ids)]; id != t.self.ID && !yield(id) {
 				return
 			}
 		}

@@ -4,7 +4,7 @@
 //   - A PUT that changes a key is sent only when each unexpired lease and sub-lease on that key has its Invalidation, or has ended.
 //   - A lease lasts for its Duration from the start of the last store request that has returned it unrevoked.
 //   - A sub-lease ends no later than the lease that granted it would without a renewal.
-//   - A lease is used only if the clocks of two machines show that it has not expired, unless all workers are on one.
+//   - A lease is used only if the clocks of two machines show that it has not expired, unless all members are on one.
 package readlease
 
 import (

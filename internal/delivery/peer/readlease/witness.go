@@ -17,11 +17,11 @@ type witnessSearch struct {
 	witness      mesh.MemberID
 	isRunning    bool
 	nextSearchAt time.Time
-	// localMembers has the workers on this machine. The running search owns it.
+	// localMembers has the members on this machine. The running search owns it.
 	localMembers map[mesh.MemberID]bool
 }
 
-// findWitness returns a worker on another machine, this instance if all workers share its machine, or else 0. It starts a search when that is due.
+// findWitness returns a member on another machine, this instance if all members share its machine, or else 0. It starts a search when that is due.
 func (s *Service) findWitness() mesh.MemberID {
 	w := &s.witnessSearch
 	w.mutex.Lock()
@@ -38,12 +38,12 @@ func (s *Service) findWitness() mesh.MemberID {
 	return w.witness
 }
 
-// searchWitness calls each worker on this machine only once. One that does not answer may be on another machine.
+// searchWitness calls each member on this machine only once. One that does not answer may be on another machine.
 func (s *Service) searchWitness(ctx context.Context) mesh.MemberID {
 	w, witness := &s.witnessSearch, s.mesh.GetSelf()
 	known := w.localMembers
 	w.localMembers = map[mesh.MemberID]bool{}
-	for member := range s.mesh.IterateOtherWorkers() {
+	for member := range s.mesh.IterateOtherMembers() {
 		if !known[member] {
 			if result := s.readClock(ctx, member); result == nil {
 				witness = 0
