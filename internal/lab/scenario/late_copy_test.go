@@ -63,8 +63,7 @@ func TestRejectedOutboxKeepsUnansweredHeadPutInDoubt(t *testing.T) {
 		writer := c.openInstance(withCombining, ledger.WithoutCombinerRole(), func(settings *config.Config) { settings.EarlyCommit = false })
 		c.markHot("a")
 		matchFlip := c.matchHead(scenario.MethodPut, "a")
-		readBacks := writer.SuspendRequests(scenario.MatchAfter(matchFlip, c.matchHead(scenario.MethodGet, "a")))
-		flip := writer.SuspendReplies(matchFlip)
+		flip := writer.SuspendRequests(matchFlip)
 		slots := writer.SuspendRequests(func(request scenario.Request) bool {
 			return matchGet(request) && strings.Contains(request.Name, "/outboxes/")
 		})
@@ -75,7 +74,6 @@ func TestRejectedOutboxKeepsUnansweredHeadPutInDoubt(t *testing.T) {
 		c.waitForMatch(rejections)
 		time.Sleep(policy.RoundTimeout + time.Second)
 		flip.ReleaseRequests()
-		readBacks.ReleaseRequests()
 		if _, err := increment.waitForResult(); err != nil && !errors.Is(err, ledger.ErrUnknownOutcome) {
 			c.t.Errorf("err=%v, expected nil or an unknown outcome", err)
 		}
