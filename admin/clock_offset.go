@@ -36,6 +36,9 @@ func SetMaxClockOffset(ctx context.Context, db *ledger.DB, maxOffset time.Durati
 	}
 	e := engine.UnwrapHandle(db)
 	return e.RunUnboundedOperation(ctx, "set_max_clock_offset", func(ctx context.Context) error {
+		if err := e.GetReader().Partitions.Directory.RefuseStandby(); err != nil { // It gets the value of its primary.
+			return err
+		}
 		// Version 0.4 compatibility: its instances would not wait.
 		if err := e.GetReader().Partitions.Directory.Format.RequireCurrentFormat(ctx); err != nil {
 			return err

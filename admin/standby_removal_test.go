@@ -3,6 +3,7 @@ package admin_test
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"strings"
@@ -174,7 +175,9 @@ func TestPromotedDatabaseHasSettingsOfItsPrimary(t *testing.T) {
 		primary := database.OpenInstance().DB
 		mustPutValue(t, primary, "key", []byte("kept"))
 		startReplicator(t, standby.GetStore(), primary)
-		waitUntilCurrent(t, standby.GetStore())
+		if err := admin.SetMaxClockOffset(ctx, waitUntilCurrent(t, standby.GetStore()), 2*time.Second); !errors.Is(err, ledger.ErrReadOnly) {
+			t.Errorf("SetMaxClockOffset on the standby: err=%v, expected ErrReadOnly", err)
+		}
 		mustSucceed(t, primary.DeclareRetention("key", ledger.Retention{MaxAge: 24 * time.Hour}))
 		mustSucceed(t, admin.SetMaxClockOffset(ctx, primary, time.Second))
 		time.Sleep(5 * time.Second)
