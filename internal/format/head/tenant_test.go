@@ -50,3 +50,22 @@ func TestRevisionSumsEntriesOfHeavyTenantOnce(t *testing.T) {
 		t.Error("isOverloaded=true after an edit, expected a new sum")
 	}
 }
+
+func TestReservedSpaceOfFullHeadIsBounded(t *testing.T) {
+	settings := config.NewConfig()
+	for _, test := range []struct {
+		headSize, valueSize int
+		isRefused           bool
+	}{
+		{settings.MaxHeadSize, maxSmallRequestSize / 2, false},
+		{settings.MaxHeadSize, maxSmallRequestSize, true},
+		{settings.MaxHeadSize * 6 / 5, 0, false},
+		{settings.MaxHeadSize * 5 / 4, 0, true},
+	} {
+		h := Head{Contents: Contents{Live: []tree.Entry{{Key: "korgs/a/1", Value: strings.Repeat("v", test.headSize)}}}}
+		light := &Request{Writes: []Write{{Key: "korgs/b/1", Value: strings.Repeat("v", test.valueSize)}}}
+		if isRefused := h.IsOverloaded(light, settings); isRefused != test.isRefused {
+			t.Errorf("headSize=%d valueSize=%d: isRefused=%t, expected %t", test.headSize, test.valueSize, isRefused, test.isRefused)
+		}
+	}
+}

@@ -181,3 +181,18 @@ func TestSlowDeletionFollowsEarlierCommitBesideSlowStoreClock(t *testing.T) {
 		d.requireIntact(0)
 	})
 }
+
+// No time passes between the repetition and the stalled call, so the later commit precedes that call's clock.
+func TestDeletionWithClockAheadKeepsCommitAfterUndelayedRepetition(t *testing.T) {
+	runInDatabase(t, func(t *testing.T, d *database) {
+		d.db = d.OpenInstance().DB // It has no latency.
+		d.putMember(stalledMember, member{Email: "earlier"})
+		stalled := d.OpenInstance()
+		stalled.SetClockOffset(200 * time.Millisecond)
+		d.requireError(orgs.DeleteParent(t.Context(), d.db, "acme", withStalledJobID), nil)
+		d.requireError(getError(members.LoadRecord(t.Context(), d.db, stalledMember)), ledger.ErrNotFound)
+		d.putMember(stalledMember, member{Email: "later"})
+		d.requireError(orgs.DeleteParent(t.Context(), stalled.DB, "acme", withStalledJobID), nil)
+		d.requireError(getError(membersByEmail.LoadRecord(t.Context(), d.db, "later")), nil)
+	})
+}

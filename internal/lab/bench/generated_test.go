@@ -60,8 +60,8 @@ func TestGeneratedSeeds(t *testing.T) {
 			defer mutex.Unlock()
 			writeReport(t, result)
 			var failures []string
-			if result.GetFailure() != nil {
-				failures = append(failures, fmt.Sprintf("VIOLATION %.300q", result.ViolationSamples[0]))
+			if err := result.GetFailure(); err != nil {
+				failures = append(failures, fmt.Sprintf("VIOLATION %.300q", err))
 				failureCounts["violations"]++
 			}
 			for _, target := range result.Targets {
