@@ -93,7 +93,7 @@ A linear rule trades publishes at the severe limit for reads at the mild one.
 
 ## A store of 2 to 6 ms
 
-Not fixed. A batch forms only during the previous PUT, and flushes end sooner, so each carries less.
+A batch forms only during the previous PUT, and flushes end sooner, so each carries less.
 
 | Store | Head PUTs per second | Node PUTs | GETs | $ per million commits | `publish` p50 / p99, ms |
 | --- | --- | --- | --- | --- | --- |
@@ -101,8 +101,39 @@ Not fixed. A batch forms only during the previous PUT, and flushes end sooner, s
 | 2 to 6 ms | 230 | 220 | 400 | 4.32 | 6 / 19 |
 | 2 to 6 ms, and `planGroupCommit` waits until 16 ms after the last PUT began | 77 | 220 | 1,050 | 3.06 | 9 / 20 |
 
-The larger batches earn polls, which are useless beside a deliberate wait. Without them the cost would be about 2.6 (computed). The wait is not kept, because closed loops over several heads may lose
-most of their throughput to it, and that was not measured.
+The larger batches earn polls, which are useless beside a deliberate wait. That wait was not kept at first, for fear of closed loops. The final design has three parts:
+
+- A busy owner spaces its PUTs by 20 ms, unless it has 16 requests, or none has arrived for a round trip. The last condition is what spares closed loops.
+- It sends no copies or polls on such a store.
+- Before a flush it waits for 14 times what a round trip is below 40 ms, or until the buffers have six times their usual size.
+
+| 2 to 6 ms, 5 s | Head PUTs | Flushes | Nodes | $ per million commits | p50 / p99, ms | Commits per second of 1, 4 and 16 closed loops |
+| --- | --- | --- | --- | --- | --- | --- |
+| Before, one run | 1,191 | 95 | 998 | 4.07 | 6 / 11 | 218, 492, 2,287 |
+| 16 ms; 8 round trips and four times the size; 18 runs | 442-485 | 15-17 | 691-854 | 2.15-2.65 | 11 / 20-32 | 241, 443, 2,382 (one run) |
+| **As above**, 8 runs | 360-410 | 11-15 | 614-736 | 1.97-2.26 | 12 / 24-34 | 193-212, 439-474, 2,108-2,260 |
+
+The standard store costs 1.7 to 1.9, so the second row sometimes exceeded 1.5 times that. The parts were not measured apart, and only on one head.
+
+## Machines whose host takes CPU time
+
+At five times the load on 400 machines, 11 had lost 28 to 70% of their CPU time, and two heads caused most of the tail. The planner had three faults, which its model shows:
+
+| Fault | Fix |
+| --- | --- |
+| A replica that is its member's only unit never moved. In a large fleet that is the usual case | A member that lags three times as long as the median loses every busy unit. A head follows only if the whole machine lags |
+| A machine that had lost its units had the lowest load, and was the cheapest destination again | The cost grows with the cube of the peak slowdown, whose half-life is 15 s |
+| Failovers counted as moves, so a head stayed with its next owner for 32 or 128 s, however slow | A failover resets that time, and a slow machine ignores it |
+
+**The gain on real machines is not measured.** On one machine, `steal=10,owners` at 1.6 times the load failed no call before or after. Those members use under 0.2 cores, and give up their work by the older rule within 4 s.
+The p99 at the others was then 211 to 231 ms before, and 212 to 223 after, in three runs each.
+
+Not kept: a limit on calls that follows the lowest of eight lag samples, so that bursts do not lower it. No run showed a gain, and the two worst machines had hardly any idle time.
+
+## Unknown outcomes in an overload
+
+With 0.07 cores per instance and twelve times the load, 0 to 1% of the failed publishes were unknown in six runs, although callers still failed over from running members. They were last retries with under 200 ms left.
+Requiring the longer commit time for 4 s after a refusal made no difference in three runs (0 to 0.3%), and is not kept.
 
 ## Already met
 
