@@ -30,14 +30,16 @@ func TestKnownIssuesAreTheExpectedFailures(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	readme, err := fs.ReadFile(module, "README.md")
-	if err != nil {
-		t.Fatal(err)
-	}
-	listed := findNames(regexp.MustCompile(`\(journal/bug-([\w-]+)\.md\)`), string(readme))
+	link := regexp.MustCompile(`journal/bug-([\w-]+)\.md\)`)
+	listed := findNames(link, readRepositoryFile(t, "docs/known-issues.md"))
 	slices.Sort(listed)
 	slices.Sort(expected)
 	if expected = slices.Compact(expected); !slices.Equal(listed, expected) {
-		t.Errorf("README.md lists the bugs %q, expected those of the expected failures, %q", listed, expected)
+		t.Errorf("docs/known-issues.md lists the bugs %q, expected those of the expected failures, %q", listed, expected)
+	}
+	for _, name := range findNames(link, readRepositoryFile(t, "README.md")) {
+		if !slices.Contains(expected, name) {
+			t.Errorf("README.md lists the bug %q, which has no expected failure", name)
+		}
 	}
 }

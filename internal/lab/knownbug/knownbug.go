@@ -32,13 +32,13 @@ type Expectation struct {
 }
 
 // ExpectFailure requires a call of [Expectation.Errorf] before t ends. The name is a string literal: the bug has
-// the file journal/bug-NAME.md, to which the known issues in README.md link.
+// the file journal/bug-NAME.md, to which docs/known-issues.md links.
 func ExpectFailure(t testing.TB, name string) *Expectation {
 	t.Helper()
 	expectation := &Expectation{t: t, name: name}
 	t.Cleanup(func() {
 		if !expectation.hasFailed.Load() && !t.Failed() {
-			t.Errorf("known bug %q did not show: if it is fixed, assert on t and remove it from the known issues in README.md", name)
+			t.Errorf("known bug %q did not show: if it is fixed, assert on t and remove it from docs/known-issues.md", name)
 		}
 	})
 	return expectation
