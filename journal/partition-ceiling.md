@@ -52,6 +52,9 @@ with all changes and without one. The p99 of a single run varies by about 40 ms.
 | A reply has only the intents on its request's keys | With a unique and a time-ordered index in one head, encoding and decoding those between them took 29% of all CPU time at 3,000 per second |
 | Each slice answers an absence search from its own revision | The second key used to need the first one's revision, which the owner of a large head had dropped. The waiting reads then repeated that call one at a time, and the p99 was 1.5 to 2.5 s in two of three runs |
 
+At 9,000 per second the head is full. None failed within 5 s, with a p50 of 271 ms and a p99 of 3 s, so the goal of 15,000 is not met. That run first took over 230 s of CPU time
+instead of 75: each arrival started a round that tried all waiting writes. Such rounds are now 10 ms apart.
+
 A time-ordered index at 6,000 per second, in a new database on 12 peers, had a p99 of 297 to 366 ms from the third second, and no failure.
 
 ## Real processes

@@ -9,6 +9,10 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/policy"
 )
 
+// A round tries all queued requests. If minPacedCount of them could not apply, as in a full head, the next round
+// follows after stalledRoundInterval at the earliest. One round per arrival would take the CPU time that the flush needs.
+const minPacedCount, stalledRoundInterval = 128, policy.Interval(10 * time.Millisecond)
+
 // Batch is the requests that may share the next PUT.
 type Batch struct {
 	// Base is the revision that the PUT replaces.
@@ -155,6 +159,9 @@ func (m *Machine) EndBuild(now time.Time) Action {
 		return m.beginRound(now)
 	}
 	// The requests wait for nodes, for another request or for a new revision.
+	if len(b.entries) >= minPacedCount {
+		m.nextRoundAt = now.Add(m.env.getDelay(stalledRoundInterval))
+	}
 	recheckAt := now.Add(m.env.getDelay(policy.HeadRecheckInterval))
 	if !b.barrierDeadline.IsZero() && b.barrierDeadline.Before(recheckAt) {
 		return m.sleepUntil(now, waitForInput, b.barrierDeadline)

@@ -128,6 +128,8 @@ type busyPeriod struct {
 	// batch is set during Build and Put.
 	batch *Batch
 	group groupCommit
+	// nextRoundAt is the earliest end of a waitForProgress.
+	nextRoundAt time.Time
 	// blockedUntil is when the last blocked Commit stops waiting for a Resolve.
 	blockedUntil time.Time
 	// usesStore means that, at the start of the round, some request had been sent through the store.
@@ -182,7 +184,7 @@ const (
 	waitForWork
 	// waitForCommits ends when the callers of a group commit are back.
 	waitForCommits
-	// waitForRerouting lasts until its deadline.
+	// waitForRerouting lasts until its deadline, so that more requests share the next round.
 	waitForRerouting
 	// waitForBackoff lasts until its deadline, and a LoadHead follows.
 	waitForBackoff
@@ -221,6 +223,9 @@ func (m *Machine) Resume(now time.Time) Action {
 	m.queueDueResolves(now)
 	hasTimedOut := !now.Before(m.wait.deadline)
 	switch kind := m.wait.kind; {
+	case m.hasNewInput && kind == waitForProgress && now.Before(m.nextRoundAt):
+		m.hasNewInput = false
+		return m.sleepUntil(now, waitForRerouting, m.nextRoundAt)
 	case m.hasNewInput && (kind == waitForInput || kind == waitForProgress || kind == waitForWork):
 	case kind == waitForCommits && len(m.queue) >= m.group.expectedLength:
 		m.group.sufficientDelay = m.wait.deadline.Sub(m.group.answeredAt)

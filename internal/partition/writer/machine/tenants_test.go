@@ -58,3 +58,28 @@ func TestBacklogRefusesOnlyItsDominantTenantWhileItServesWrites(t *testing.T) {
 		}
 	}
 }
+
+func TestArrivalsAtFullHeadShareRounds(t *testing.T) {
+	for waitingCount, expectedBuildCount := range map[int]int{8: 5, minPacedCount: 0} {
+		s := newScript(t)
+		s.env.Settings.MaxHeadSize = 1
+		s.completePut(s.forwardPut("heavy"))
+		for range waitingCount {
+			s.forwardPut("heavy")
+		}
+		requireAction[Sleep](s)
+		buildCount := 0
+		for range 5 {
+			s.forwardPut("heavy")
+			s.action = s.Resume(s.now)
+			if _, isBuilding := s.action.(Build); isBuilding {
+				buildCount++
+			}
+			requireAction[Sleep](s)
+		}
+		s.expireSleep()
+		if _, isBuilding := s.action.(Build); buildCount != expectedBuildCount || !isBuilding {
+			t.Errorf("waitingCount=%d: buildCount=%d and then %T, expected %d and a Build", waitingCount, buildCount, s.action, expectedBuildCount)
+		}
+	}
+}
