@@ -31,6 +31,7 @@ Every test ran between 1 and 100 times, by its cost, and the simulations and ben
 | `TestAuditOfMixedFleetHasNoViolation` | Found by reading: a slow start could use up the 4 s before a required kind of round | Each kind runs at least once |
 | `TestLargeTransactionsDoNotOverflowSlot` | It sometimes stores more than the 1,000 objects that a helper listed | The helper reads every page |
 | `TestActivityListsOwnerWithoutReportAsSilent` | A rare data race: it replaced the clock of a running instance after `synctest.Wait`, which orders only earlier accesses | The instance's store hides the viewers |
+| `TestDirectoryBucketPassesConformanceChecksAcrossSessions`: one `SignatureDoesNotMatch` | The stand-in gave every session one access key ID, by which the SDK caches its derived key. A late request of the previous session could put that key back | One ID per session |
 
 ## Duration
 

@@ -36,7 +36,8 @@ type sessionDocument struct {
 }
 
 func (n *node) getSessionCredentials(token string) control.Credentials {
-	return control.Credentials{AccessKeyID: "session", SecretAccessKey: hex.EncodeToString(computeHMAC([]byte(n.verifier.credentials.SecretAccessKey), token))}
+	// Signers cache the derived key by AccessKeyID, so each secret needs its own.
+	return control.Credentials{AccessKeyID: "session" + token, SecretAccessKey: hex.EncodeToString(computeHMAC([]byte(n.verifier.credentials.SecretAccessKey), token))}
 }
 
 // serveDirectoryBucket authenticates a request to control.DirectoryBucket, and executes it.
