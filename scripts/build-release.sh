@@ -1,5 +1,6 @@
 #!/usr/bin/env bash
-# Builds release archives of the ledger command, and SHA256SUMS, into dist/.
+# Builds release archives and SHA256SUMS into dist/. Each archive has the ledger
+# command, and the manual and source of HEAD.
 #
 # Usage: scripts/build-release.sh [OS/ARCH ...]
 # The default is Linux and macOS on amd64 and arm64. VERSION overrides the version
@@ -19,7 +20,8 @@ for platform in "$@"; do
   archive_name="ledger_${version}_${platform/\//_}"
   CGO_ENABLED=0 GOOS="${platform%/*}" GOARCH="${platform#*/}" \
     go build -trimpath -ldflags="-s -w -X main.version=$version" -o "$staging_directory/$archive_name/ledger" ./cmd/ledger
-  cp -R LICENSE README.md docs "$staging_directory/$archive_name/"
+  # The manual links to the journal, the examples and other source files.
+  git archive HEAD | tar -xf - -C "$staging_directory/$archive_name"
   tar -czf "dist/$archive_name.tar.gz" -C "$staging_directory" "$archive_name"
   echo "dist/$archive_name.tar.gz"
 done

@@ -41,7 +41,11 @@ func hasAnchor(t *testing.T, pagePath, anchor string) bool {
 }
 
 func TestManualLinksResolve(t *testing.T) {
-	for _, pagePath := range append(listManualPages(t), "README.md", "CHANGELOG.md") {
+	journalPaths, err := fs.Glob(os.DirFS(repositoryRoot), "journal/*.md")
+	if err != nil || len(journalPaths) == 0 {
+		t.Fatalf("err=%v, expected some journal pages", err)
+	}
+	for _, pagePath := range slices.Concat(listManualPages(t), journalPaths, []string{"README.md", "CHANGELOG.md"}) {
 		for _, link := range findOutsideBlocks(t, pagePath, relativeLinkPattern) {
 			targetPath, anchor := pagePath, link[2]
 			if link[1] != "" {
