@@ -78,3 +78,14 @@ Encoding and decoding heads was 5 to 7% of the busiest instance's time, applying
 | Store the values of many transactions in one object outside the head | It halves the bytes of a publish. It needs a new format, and a way to erase one value of such an object |
 | Replies from callbacks, without a goroutine per queued write | It would lift the bound of 4,096 queued writes, which 15,000 per second reach in 270 ms |
 | Split the tenant for its owner's CPU | Each piece would take a request of every publish. [No gain](layout-by-bytes.md#what-failed) if its bytes go to one ascending range either. A tenant with random keys is split |
+
+## Other shapes
+
+Single runs in virtual time and in peer mode, after all changes. No call failed. `TestVirtual` ran the first two, without a violation, and 12 peers the others.
+
+| Load | Result |
+| --- | --- |
+| `hot-counter` | 5,420 commits/s, p99 82 ms |
+| `hot-closure --api table` | 497 commits/s, p99 645 ms |
+| 300 closures that only rewrite one record: alone, beside 100 adds/s, and with 63 KiB | 4,914, 2,125 and 936 commits/s |
+| 2,000 heartbeats/s of 6,000 agents, each moving an index entry | p99 76 to 172 ms per second, in one partition. Pages of the stalest had a p50 of 43 to 121 ms, without a trend |
