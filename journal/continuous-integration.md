@@ -33,6 +33,11 @@ Every test ran between 1 and 100 times, by its cost, and the simulations and ben
 | `TestActivityListsOwnerWithoutReportAsSilent` | A rare data race: it replaced the clock of a running instance after `synctest.Wait`, which orders only earlier accesses | The instance's store hides the viewers |
 | `TestDirectoryBucketPassesConformanceChecksAcrossSessions`: one `SignatureDoesNotMatch` | The stand-in gave every session one access key ID, by which the SDK caches its derived key. A late request of the previous session could put that key back | One ID per session |
 
+The first two replacements were weaker, and further runs contradict both findings:
+
+- The dip recurs. One of 93 runs had windows of 74, 61, 47, 76, 32 and 34%, with 38 unknown outcomes in one window; no other window had more than 3. The cause is unknown. A mean over 24 s hides one such window, so the test also has its bound of 40% for the first 4 s again. That run's mean, 54%, would fail too.
+- A slow commit needs both a move and the reader. Of 120 runs each, none exceeded 550 ms without the reader (94 of them had moves), none with one group, and 15 with both. `TestReadOfMovingHeadsStoresShortBarriers` keeps that case, with a bound of 1 s. One of 236 runs exceeds the original 750 ms.
+
 ## Duration
 
 The steps took 18,000 s of CPU time, which is 9.4 minutes on 32 cores. The race tests took 8,500 s of that, in four shards per package, and the longest shard took 776 s on one core.

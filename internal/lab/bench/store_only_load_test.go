@@ -11,21 +11,26 @@ import (
 func TestStoreOnlyModeNeedsMoreStoreCapacityThanPeerMode(t *testing.T) {
 	t.Parallel()
 	const peerRequestRate, storeOnlyRequestRate = 400, 1000
-	runLoad := func(usesPeers bool, requestRate float64, duration string) map[string]report.Operation {
+	runLoad := func(usesPeers bool, requestRate float64, laterPhases ...string) []report.PhaseReport {
 		options := *NewOptions()
 		options.Workload, options.Scale, options.RecordCount, options.UsesPeers = "fleet", 0.1, 1, usesPeers
 		options.TopOrgCount, options.InstanceCount = 1, 24
-		options.Phases, options.WarmUp = parsePhases(t, "4s", duration), 4*time.Second
+		options.Phases, options.WarmUp = parsePhases(t, append([]string{"4s", "4s"}, laterPhases...)...), 4*time.Second
 		result := runVirtual(t, options, silentReporter{}, func(c *virtualCluster) {
 			c.profiled.tick, c.getCapacity = time.Millisecond, newServerModel(1, requestRate, 100*time.Millisecond)
 		})
 		checkNoViolations(t, result)
-		return result.Phases[1].Operations
+		return result.Phases[1:]
 	}
-	requireAllAnswered(t, runLoad(true, peerRequestRate, "4s"))
-	requireAllAnswered(t, runLoad(false, storeOnlyRequestRate, "4s"))
+	requireAllAnswered(t, runLoad(true, peerRequestRate)[0].Operations)
+	requireAllAnswered(t, runLoad(false, storeOnlyRequestRate)[0].Operations)
 	// The calls in flight fail together, so the ratio of a few seconds has a long tail: see journal/continuous-integration.md.
-	if publish := runLoad(false, peerRequestRate, "24s")["publish"]; publish.SuccessRatio < 0.55 || publish.SuccessRatio >= 0.999 {
-		t.Errorf("publish beyond the capacity: successRatio=%g errors=%v, expected at least 0.55 and less than 0.999", publish.SuccessRatio, publish.Errors)
+	phases := runLoad(false, peerRequestRate, "20s")
+	first, later := phases[0].Operations["publish"], phases[1].Operations["publish"]
+	if first.SuccessRatio < 0.4 || first.SuccessRatio >= 0.999 {
+		t.Errorf("publish beyond the capacity, for 4 s: successRatio=%g errors=%v, expected at least 0.4 and less than 0.999", first.SuccessRatio, first.Errors)
+	}
+	if ratio := (first.SuccessRatio*float64(first.Count) + later.SuccessRatio*float64(later.Count)) / float64(first.Count+later.Count); ratio < 0.55 {
+		t.Errorf("publish beyond the capacity, for 24 s: successRatio=%g errors=%v and %v, expected at least 0.55", ratio, first.Errors, later.Errors)
 	}
 }

@@ -378,8 +378,16 @@ func (c *cluster) startMeasuringIntents(keys ...string) (stopMeasuring func() (m
 }
 
 func TestReadOfBusyHeadsStoresShortBarriers(t *testing.T) {
-	// A move to another group of combiners delays a commit by several round trips, with or without barriers.
-	withOneGroup := func(c *config.Config) { c.GroupRate = 200 }
+	checkBarriersOfBusyHeads(t, 13*scenario.RoundTrip, func(c *config.Config) { c.GroupRate = 200 })
+}
+
+// By default, these heads move to other groups of combiners. A move and a barrier together delay a commit for longer than either does.
+func TestReadOfMovingHeadsStoresShortBarriers(t *testing.T) {
+	checkBarriersOfBusyHeads(t, config.NewConfig().IntentExpiry, func(*config.Config) {})
+}
+
+func checkBarriersOfBusyHeads(t *testing.T, maxCommitLatency time.Duration, withGroups ledger.Option) {
+	t.Helper()
 	runScenario(t, threePartitions, func(c *cluster) {
 		stopMeasuring := c.startMeasuringIntents("a", "b", "c")
 		reader, stopWriters := c.openInstance(), c.startBusyWriters("a", "b", "c")
@@ -390,10 +398,10 @@ func TestReadOfBusyHeadsStoresShortBarriers(t *testing.T) {
 		reader.readInTurn([]string{"a", "b", "c"}, func(int) { time.Sleep(400 * time.Millisecond) })
 		requireEqual(c.t, "barrierReadCount", reader.getCounter("retries:snapshot"), 2)
 		// Without a reader, the slowest commit takes 8 to 10 round trips.
-		requireAtMost(c.t, "maxCommitLatency", stopWriters(), 13*scenario.RoundTrip)
+		requireAtMost(c.t, "maxCommitLatency", stopWriters(), maxCommitLatency)
 		requireAtMost(c.t, "maxLockLifetime", stopMeasuring(), 10*scenario.RoundTrip)
 		requireEqual(c.t, "intentCount", c.countIntents(), 0)
-	}, withCombining, withOneGroup)
+	}, withCombining, withGroups)
 }
 
 // The heads of b and c change constantly, but not in the ranges that are read.
