@@ -59,21 +59,38 @@ func TestCommitBehindRangeDeletionDoesNotApplyAtOwnerLater(t *testing.T) {
 // The writer finds no combiner, and writes the head itself while the PUT of its outbox is in flight. The store applies
 // the first PUT and rejects the second. No reply for the head arrives within the timeout of a round.
 func TestRejectedOutboxKeepsUnansweredHeadPutInDoubt(t *testing.T) {
+	checkRejectedOutbox(t, func(writer *instance, matchFlip, _ scenario.Matcher) []*scenario.Rule {
+		return []*scenario.Rule{writer.SuspendRequests(matchFlip)}
+	})
+}
+
+// The same, but the PUT of the head applies before the timeout, and the GETs after it get no reply either.
+func TestRejectedOutboxKeepsAppliedHeadPut(t *testing.T) {
+	checkRejectedOutbox(t, func(writer *instance, matchFlip, matchReadBack scenario.Matcher) []*scenario.Rule {
+		readBacks := writer.SuspendRequests(scenario.MatchAfter(matchFlip, matchReadBack))
+		return []*scenario.Rule{writer.SuspendReplies(matchFlip), readBacks}
+	})
+}
+
+// The first rule of suspendFlip must match the PUT of the head.
+func checkRejectedOutbox(t *testing.T, suspendFlip func(writer *instance, matchFlip, matchReadBack scenario.Matcher) []*scenario.Rule) {
+	t.Helper()
 	runScenario(t, threePartitions, func(c *cluster) {
 		writer := c.openInstance(withCombining, ledger.WithoutCombinerRole(), func(settings *config.Config) { settings.EarlyCommit = false })
 		c.markHot("a")
-		matchFlip := c.matchHead(scenario.MethodPut, "a")
-		flip := writer.SuspendRequests(matchFlip)
+		rules := suspendFlip(writer, c.matchHead(scenario.MethodPut, "a"), c.matchHead(scenario.MethodGet, "a"))
 		slots := writer.SuspendRequests(func(request scenario.Request) bool {
 			return matchGet(request) && strings.Contains(request.Name, "/outboxes/")
 		})
 		rejections := writer.FailRequests(matchOutboxPut, objectstore.ErrRejected)
 		increment := writer.startTransaction(joinClosures(incrementValues("a"), putValues("b=1")))
-		c.waitForMatch(flip)
+		c.waitForMatch(rules[0])
 		slots.ReleaseRequests()
 		c.waitForMatch(rejections)
 		time.Sleep(policy.RoundTimeout + time.Second)
-		flip.ReleaseRequests()
+		for _, rule := range rules {
+			rule.ReleaseRequests()
+		}
 		if _, err := increment.waitForResult(); err != nil && !errors.Is(err, ledger.ErrUnknownOutcome) {
 			c.t.Errorf("err=%v, expected nil or an unknown outcome", err)
 		}
