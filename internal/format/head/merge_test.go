@@ -68,3 +68,14 @@ func TestAbsorbLowersNoReclaimHorizon(t *testing.T) {
 		t.Errorf("horizon=%d, expected %d", horizon, upper.LowWatermark)
 	}
 }
+
+// A Commit or a Resolve finds one intent per attempt, and would leave the writes of a second one behind.
+func TestAbsorbUnitesIntentsOfOneAttempt(t *testing.T) {
+	lower, upper := NewHead(keyrange.Range{Start: "k", End: "kb"}), NewHead(keyrange.Range{Start: "kb"})
+	owner := Owner{Attempt: Attempt{ID: [12]byte{1}, PrimaryKey: "ka"}}
+	lower.placeIntent(owner, []TentativeWrite{{Key: "ka"}}, nil)
+	upper.placeIntent(owner, []TentativeWrite{{Key: "kb"}}, nil)
+	if merged := absorbInto(lower, upper); len(merged.Intents) != 1 || len(merged.FindIntent(owner.ID).Writes) != 2 {
+		t.Errorf("intents=%+v, expected one with both writes", merged.Intents)
+	}
+}

@@ -20,7 +20,7 @@ var mergeMutations = []Mutation{
 	{"merge-drops-intents", scenarios, "TestAttemptContinuesAcrossMergesOfAllItsHeads", []Edit{
 		{"internal/format/head/merge.go", `h.absorbIntents(upper)`, ``},
 	}},
-	{"merge-keeps-two-intents-of-attempt", scenarios, "TestAttemptContinuesAcrossMergesOfAllItsHeads", []Edit{
+	{"merge-keeps-two-intents-of-attempt", heads, "TestAbsorbUnitesIntentsOfOneAttempt", []Edit{
 		{"internal/format/head/merge.go", `if in == nil {`, `if true {`},
 	}},
 	{"united-intent-spans-third-prewrite", scenarios, "TestReadSeesWholeCommitAfterIntentsAreUnitedAroundThirdPrewrite", []Edit{
