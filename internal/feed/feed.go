@@ -252,9 +252,12 @@ func (f *follower) runRound(ctx context.Context) error {
 	if ceiling := f.ceiling.Load(); f.available.GetValue() >= ceiling {
 		f.required.RaiseValue(ceiling)
 	}
-	f.planCheckpoint(f.scanned.getMinTimestamp())
-	f.renewProtection()
-	f.startWorkers(ctx)
+	if f.renewProtection(); f.shouldRoll() {
+		f.startWorkers(ctx, f.listOldestSegments(), true)
+	} else {
+		f.planCheckpoint(f.scanned.getMinTimestamp())
+		f.startWorkers(ctx, f.listDueSegments(), false)
+	}
 	if err := f.receiveChunks(ctx, interval); err != nil {
 		return err
 	}
@@ -287,7 +290,7 @@ func (f *follower) planCheckpoint(checkpoint uint64) {
 	if interval := f.options.CheckpointInterval; f.pending > checkpoint || interval > 0 {
 		// The same PUTs cover the later changes too, as far as the busy heads have passed those.
 		delay := f.reader.Store.GetDelay(policy.FeedSettleDelay)
-		settled := uint64(max(f.reader.Settings.GetWallTime().Add(-delay).UnixMicro(), 0))
+		settled := f.getWallTimestamp(-delay)
 		if headCount := f.countSegmentsBelow(max(f.pending, settled)); f.options.IsOrdered {
 			delay = max(delay, time.Duration(headCount)*policy.OrderedFeedPutInterval)
 		} else {

@@ -5,6 +5,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/nuvola-fleet/ledger/internal/base/background"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
 	"github.com/nuvola-fleet/ledger/internal/format/tree"
@@ -75,22 +76,35 @@ func (f *follower) scheduleRead(s *segment, readAt time.Time, lastInterval time.
 	s.watch = f.reader.Partitions.Watcher.WatchRange(s.start, head.Read{Keys: s.keys, Revision: s.revision, Observed: s.observed}, f.getIdleInterval(true))
 }
 
-// startWorkers starts the reads that are due.
-func (f *follower) startWorkers(ctx context.Context) {
-	var started []*worker
+// listDueSegments returns the segments that the next round reads, unless the feed rolls.
+func (f *follower) listDueSegments() (due []*segment) {
 	now, required := time.Now(), f.getRequiredTimestamp()
 	// The next checkpoint of a wide ordered feed reads nearly all heads, and no change can be delivered earlier.
 	awaitsCheckpoint := f.options.IsOrdered && len(f.segments) > minWideSegmentCount && f.newest > f.scanned.getMinTimestamp() && f.available.GetValue() < f.ceiling.Load()
 	for _, s := range f.segments {
 		if isPostponed := awaitsCheckpoint && s.revision != 0 && s.timestamp >= required; s.worker == nil && !isPostponed && f.isDue(s, now, required) {
-			s.watch.Cancel()
-			s.worker, s.readAt = &worker{feed: f, end: s.keys.End, rest: f.scanned.selectRange(s.keys), ceiling: f.ceiling.Load(), viewSize: s.getViewSize()}, now
-			started, f.workerCount = append(started, s.worker), f.workerCount+1
+			due = append(due, s)
 		}
 	}
-	for _, w := range started {
-		w.readAheadSize = readAheadSize / uint64(min(f.workerCount, maxScanCount))
-		f.workers.Go(func() { w.runWorker(ctx) })
+	return due
+}
+
+// startWorkers starts the reads of due. With isRolling, it spreads them over the round.
+func (f *follower) startWorkers(ctx context.Context, due []*segment, isRolling bool) {
+	f.workerCount += len(due)
+	for index, s := range due {
+		s.watch.Cancel()
+		w := &worker{
+			feed: f, end: s.keys.End, rest: f.scanned.selectRange(s.keys), ceiling: f.ceiling.Load(), viewSize: s.getViewSize(),
+			readAheadSize: readAheadSize / uint64(min(f.workerCount, maxScanCount)), isRolling: isRolling,
+		}
+		s.worker, s.readAt = w, time.Now()
+		delay := f.reader.Settings.PollInterval / time.Duration(len(due)) * time.Duration(index)
+		f.workers.Go(func() {
+			if !isRolling || background.SleepFor(ctx, delay) == nil {
+				w.runWorker(ctx)
+			}
+		})
 	}
 }
 

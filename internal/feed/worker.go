@@ -41,6 +41,7 @@ type worker struct {
 	feed          *follower
 	readAheadSize uint64
 	viewSize      int64
+	isRolling     bool
 	end           string
 	// rest has the positions of the keys that follow those of found.
 	rest  frontier
@@ -107,7 +108,7 @@ func (w *worker) readHead(ctx context.Context, view *partition.View) error {
 		return err
 	}
 	f.available.RaiseValue(available)
-	s.timestamp = min(max(available, f.getRequiredTimestamp(), f.getRefreshTimestamp(s.keys)), f.ceiling.Load())
+	s.timestamp = min(max(available, f.getRequiredTimestamp(), f.getRefreshTimestamp(s.keys), w.getRollingTimestamp()), f.ceiling.Load())
 	s.isBusy = s.isBusy || s.timestamp < available
 	if view, err = partitions.AdvanceClock(ctx, view, s.keys.Start, s.timestamp); err != nil {
 		if errors.Is(err, failure.ErrInvalidArgument) && s.timestamp > max(available, f.required.GetValue()) {
@@ -115,6 +116,7 @@ func (w *worker) readHead(ctx context.Context, view *partition.View) error {
 		}
 		return err
 	}
+	w.raiseToClock(view, s)
 	if err := f.scanSlots.Acquire(ctx, 1); err != nil {
 		return err
 	}
