@@ -106,6 +106,7 @@ No simulation stops a clock. The kinds of faults that other systems have reporte
   failures followed a merge. Replays of a seed diverge within seconds, so 200 had passed. With an assertion of the order in the scanner, the seed failed in a remote tree within a minute, and passed 600 times with the fix.
 - `history` gained nothing, and I blamed its intents and the search for a cut. `ScanHistory` simply did not ask for a lease.
 - I took only workers as witnesses, because clients are short-lived. With all workers on one machine and clients on two others, an independent model-run test then got stale reads after each hidden pause. Any member is a witness now.
+- The same test found that only a read started the next search for a witness, and used the last result meanwhile. A member that had been alone, and had not read since, trusted its own clock once more. That result now ends with its roster.
 
 ## Left open
 

@@ -43,6 +43,9 @@ var readLeaseMutations = []Mutation{
 	{"lease-witness-is-no-client", scenarios, "TestFleetOnOneMachineUsesLeasesUntilAnotherMachineJoins", []Edit{
 		{leaseWitnessFile, `if !known[member] {`, `if !known[member] && member.IsWorker() {`},
 	}},
+	{"lease-witness-outlasts-roster", scenarios, "TestFirstReadAfterAnotherMachineHasJoinedNeedsWitness", []Edit{
+		{leaseWitnessFile, `w.rosterETag != rosterETag {`, `w.rosterETag == "" {`},
+	}},
 	{"lease-accepts-later-clock-reading", scenarios, "TestLeaseIsNotUsedWithClockReadingAfterItsRenewal", []Edit{{leaseClockFile, ` || readingAge < age`, ``}}},
 	{"lease-holder-ignores-put-in-flight", scenarios, "TestLeasedReadSeesPutThatAppliesWithoutReply", []Edit{
 		{leaseHolderFile, `[]Invalidation{{revision, l.pendingKeys}}`, `nil`},

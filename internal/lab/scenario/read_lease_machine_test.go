@@ -91,3 +91,20 @@ func TestFleetOnOneMachineUsesLeasesUntilAnotherMachineJoins(t *testing.T) {
 		})
 	}
 }
+
+// The holder makes no read of its own between the arrival of the other machine and the pause.
+func TestFirstReadAfterAnotherMachineHasJoinedNeedsWitness(t *testing.T) {
+	runOnMachines(t, []uint64{1, 1, 1, 1, 1}, func(f *leasedFleet) {
+		f.removeSlices()
+		f.readUntilLeased(f.owner, "a1")
+		f.addRemoteWorker()
+		for range 2 {
+			f.readUntilLeased(f.caller, "a1")
+			time.Sleep(scenario.RoundTrip)
+		}
+		f.stopClock(f.owner)
+		f.suspendHolder()
+		f.operator.commitValues("a1=new")
+		f.owner.requireValues("a1=new")
+	})
+}

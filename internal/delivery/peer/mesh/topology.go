@@ -11,6 +11,7 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/placement"
 	"github.com/nuvola-fleet/ledger/internal/policy"
 	"github.com/nuvola-fleet/ledger/internal/storeio"
+	"github.com/nuvola-fleet/ledger/objectstore"
 )
 
 // Topology is what this instance currently believes about the members and their units. Reading it takes no lock.
@@ -40,6 +41,9 @@ func (t *Topology) GetSelf() MemberID { return t.self.ID }
 
 // GetRosterSize is GetMemberCount that does not require this instance to have joined.
 func (t *Topology) GetRosterSize() int { return len(t.view.Load().ids) }
+
+// GetRosterETag identifies the roster that this instance knows.
+func (t *Topology) GetRosterETag() objectstore.ETag { return t.view.Load().etag }
 
 // GetMemberCount returns the size of the roster, or 0 while this instance is not in it.
 func (t *Topology) GetMemberCount() int {

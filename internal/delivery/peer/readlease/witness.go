@@ -6,15 +6,18 @@ import (
 	"time"
 
 	"github.com/nuvola-fleet/ledger/internal/delivery/peer/mesh"
+	"github.com/nuvola-fleet/ledger/objectstore"
 )
 
-// witnessSearchInterval bounds for how long a fleet counts as being on one machine after a member on another has joined.
+// witnessSearchInterval bounds for how long a witness that has failed stays selected.
 const witnessSearchInterval = time.Second
 
 // witnessSearch finds the member whose clock checks the calls within this instance's machine.
 type witnessSearch struct {
-	mutex        sync.Mutex
-	witness      mesh.MemberID
+	mutex   sync.Mutex
+	witness mesh.MemberID
+	// rosterETag is from before the search that has found witness.
+	rosterETag   objectstore.ETag
 	isRunning    bool
 	nextSearchAt time.Time
 	// localMembers has the members on this machine. The running search owns it.
@@ -26,13 +29,17 @@ func (s *Service) findWitness() mesh.MemberID {
 	w := &s.witnessSearch
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
+	rosterETag := s.mesh.GetRosterETag()
+	if w.witness == s.mesh.GetSelf() && w.rosterETag != rosterETag { // A member on another machine may have joined.
+		w.witness, w.nextSearchAt = 0, time.Time{}
+	}
 	if !w.isRunning && !time.Now().Before(w.nextSearchAt) {
 		w.isRunning = true
 		s.Tasks.StartGoroutine(func(ctx context.Context) {
 			witness := s.searchWitness(ctx)
 			w.mutex.Lock()
 			defer w.mutex.Unlock()
-			w.witness, w.isRunning, w.nextSearchAt = witness, false, time.Now().Add(witnessSearchInterval)
+			w.witness, w.rosterETag, w.isRunning, w.nextSearchAt = witness, rosterETag, false, time.Now().Add(witnessSearchInterval)
 		})
 	}
 	return w.witness
