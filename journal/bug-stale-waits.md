@@ -40,6 +40,9 @@ The machine's load was 70 to 110. No change was aimed at these runs, so the earl
 | 20,000 | 0 | 2,591 |
 | 25,000 | 0 | 883 |
 
+On 32 cores with little other work, three such runs with 10,000 agents had no stale agent. Their `notify` p99 was 4,265, 2,365 and 1,185 ms in the 10 s after the last fault, and 217, 216 and 264 ms in the next 20 s.
+So the higher figures above are probably the wake-ups that the last fault, 5 s without the store, had delayed. During the faults the p99 was up to 8.9 s.
+
 ## Bursts of waits that read ranges or several keys
 
 **Cause.** A step keeps one of the instance's 32 slots until its reply, and the owner confirms each read with a GET. Only the first read of a single key was batched and deferred.

@@ -93,6 +93,18 @@ If the shared check takes half as long as its result is valid, each batch gets i
 Without spare CPU, the burst of calls only delays other calls. Returning to 256 heads above a scheduling lag of 5 ms did not prevent that, and was removed: its `publish` p99 was 342, 436 and 236 ms against 222, 322 and 204.
 Its lag p99 was 2,295 against 2,808 ms in the run with the lowest load, 40. At a load of 15 to 30, one run each gave a lag p99 of 3,200 ms against 2,865 ms before, and a `publish` p99 of 270 against 199 ms. The busiest instance used half a core, so the cause of that lag is not known.
 
+**The burst was the cause.** All heads were read and advanced at once, so each owner had over a hundred GETs and then PUTs outstanding beside its commits. A wide ordered feed now **rolls**: each round
+reads the heads whose timestamps are oldest, from an age of 0.75 ms per head, and spreads them over its 250 ms. A head without intents counts as read up to the clock that its PUT has stored, which saves the settle delay.
+The command above on real processes and 32 otherwise idle cores, with `--warm-up 8s --duration 12s`, in alternating runs with seeds 1 to 3:
+
+| Version | Lag p50, ms | Lag p99, ms | `publish` p99, ms | $ per million commits |
+| --- | --- | --- | --- | --- |
+| No feed | | | 204; 200; 197 | |
+| Bursts | 1,464; 1,395; 1,368 | 2,124; 2,100; 2,024 | 232; 220; 226 | 21.08; 20.43; 20.35 |
+| **Rolling** | 1,504; 1,503; 1,514 | 1,661; 1,655; 1,673 | 208; 202; 203 | 20.66; 20.82; 20.82 |
+
+The median is 0.1 s later, and the consumer's instance uses one core instead of 0.7. No run had a violation. The rolling feed has not been measured on a busy machine.
+
 Only a clock that idle heads share would lower the lag, the CPU time and the bill together: see "Checkpoints".
 
 ## Faults found
