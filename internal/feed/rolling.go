@@ -30,7 +30,10 @@ func (f *follower) getWallTimestamp(offset time.Duration) uint64 {
 // listOldestSegments returns the segments that the next round of a rolling feed reads, in that order.
 func (f *follower) listOldestSegments() (oldest []*segment) {
 	minAge := max(2*f.reader.Store.GetDelay(policy.FeedSettleDelay), time.Duration(len(f.segments))*policy.RollingFeedAgePerHead)
-	limit := min(f.newest, f.getWallTimestamp(-minAge))
+	limit := f.getWallTimestamp(-minAge)
+	if !slices.ContainsFunc(f.segments, func(s *segment) bool { return s.isBusy || len(s.watch.Hints) > 0 }) {
+		limit = min(limit, f.newest) // No later change is known to wait.
+	}
 	for _, s := range f.segments {
 		if s.worker == nil && (s.timestamp < limit || s.timestamp < f.getRefreshTimestamp(s.keys)) {
 			oldest = append(oldest, s)

@@ -20,7 +20,7 @@ const (
 	feedPutInterval = 500 * time.Millisecond
 	// OrderedFeedPutInterval is that time in an ordered feed, whose changes wait for the checkpoints. See journal/change-feed.md.
 	OrderedFeedPutInterval = 500 * time.Microsecond
-	// RollingFeedAgePerHead, times the count of heads, is the age from which a wide ordered feed reads a head again.
+	// RollingFeedAgePerHead times the count of heads is the age from which a wide ordered feed reads a head again.
 	RollingFeedAgePerHead = 750 * time.Microsecond
 	// A feed reads feedPollCount idle heads per PollInterval, but each within as many intervals.
 	// Owners read one per PollInterval for it, but each within FeedRefreshInterval.
