@@ -45,20 +45,24 @@ func TestStoppedClockOfSharedMachineGivesNoStaleRead(t *testing.T) {
 		for _, isWitnessReachable := range []bool{true, false} {
 			t.Run(fmt.Sprint("hasReplicas=", hasReplicas, ",isWitnessReachable=", isWitnessReachable), func(t *testing.T) {
 				runOnSharedMachine(t, hasReplicas, func(f *leasedFleet, remote *member, local []*member) {
+					_, err := f.owner.getResolver().Partitions.LoadHeadByStart(f.t.Context(), f.loadHead("a").Keys.Start) // The renewal follows all readings.
+					requireNoError(f.t, err)
 					f.stopClock(f.owner)
 					f.suspendHolder()
-					if !isWitnessReachable {
-						remote.SetCut(true, true)
-						for range 3 { // The reads repeat the search for a witness.
-							for _, m := range local {
-								m.startReading("a1")
-							}
-							time.Sleep(time.Second)
-						}
-					}
+					remote.SetCut(!isWitnessReachable, !isWitnessReachable)
 					f.operator.commitValues("a1=new")
+					for range 20 { // Each check repeats the search for a witness if that is due.
+						for _, m := range local {
+							go m.getPeers().Leases.MakeClockCheck(f.t.Context(), f.owner.findUnit())
+						}
+						time.Sleep(2 * scenario.RoundTrip)
+					}
+					var results []<-chan string // A read that waits for the store would end the pause for all later ones.
 					for _, m := range local {
-						m.requireValues("a1=new")
+						results = append(results, m.startReading("a1"))
+					}
+					for _, result := range results {
+						requireEqual(f.t, "entries", waitForChannel(f.t, "read", result), "a1=new")
 					}
 				})
 			})
