@@ -104,6 +104,7 @@ The command above on real processes and 32 otherwise idle cores, with `--warm-up
 | **Rolling** | 1,504; 1,503; 1,514 | 1,661; 1,655; 1,673 | 208; 202; 203 | 20.66; 20.82; 20.82 |
 
 The median is 0.1 s later, and the consumer's instance uses one core instead of 0.7. No run had a violation. The rolling feed has not been measured on a busy machine.
+That version stopped at the newest change that it had read, so ten changes per second lagged by up to 2.3 s. It now keeps rolling while a subscription reports another.
 
 Only a clock that idle heads share would lower the lag, the CPU time and the bill together: see "Checkpoints".
 
