@@ -38,6 +38,13 @@ The first two replacements were weaker, and further runs contradict both finding
 - The dip recurs. One of 93 runs had windows of 74, 61, 47, 76, 32 and 34%, with 38 unknown outcomes in one window; no other window had more than 3. The cause is unknown. A mean over 24 s hides one such window, so the test also has its bound of 40% for the first 4 s again. That run's mean, 54%, would fail too.
 - A slow commit needs both a move and the reader. Of 120 runs each, none exceeded 550 ms without the reader (94 of them had moves), none with one group, and 15 with both. `TestReadOfMovingHeadsStoresShortBarriers` keeps that case, with a bound of 1 s. One of 236 runs exceeds the original 750 ms.
 
+## A fault in the order of timestamps
+
+`TestMembersKeepOrderWhileTheirMedianChanges` failed in about 1 of 180 subtests: a commit sorted up to 16 ms before an acknowledged one. A script that only removes members, at random instants, failed in each of 12 processes within 40 s.
+
+When the fleet's time moves back, a member's time stays at a floor until the new time reaches that. A commit slept for its distance from the members that still used the previous time, but a time at the floor
+does not advance during a sleep. The wait now includes the remaining time at the floor. The script then passed 1,625 of 1,625 runs. `TestWaitInTransitionOutlastsFloor` checks every instant of that period.
+
 ## Duration
 
 The steps took 18,000 s of CPU time, which is 9.4 minutes on 32 cores. The race tests took 8,500 s of that, in four shards per package, and the longest shard took 776 s on one core.

@@ -61,7 +61,7 @@ func (e *estimate) addTransition(origin timeBounds, endsAt time.Duration) bool {
 	return true
 }
 
-// getMargins returns how far the time of another member may be ahead of this instance's, and behind it, beyond fleetTolerance.
+// getMargins returns how long this instance's time needs to reach that of any other member, and how far that may be behind, beyond fleetTolerance.
 func (e *estimate) getMargins(local clockSample, hasStoreTime bool) (lead, lag time.Duration) {
 	now := e.correctWallTime(local, hasStoreTime)
 	if !now.Equal(local.wallTime) {
@@ -71,6 +71,9 @@ func (e *estimate) getMargins(local clockSample, hasStoreTime bool) (lead, lag t
 	if t := e.transition; t.endsAt != 0 {
 		lead = max(lead, t.origins.Latest.Add(min(local.uptime, t.endsAt)).Sub(now))
 		lag = max(lag, min(now.Sub(t.origins.Earliest.Add(local.uptime)), t.endsAt-local.uptime))
+	}
+	if lead > 0 { // The time stays at e.floor until the fleet's time reaches that, so a wait gains nothing before then.
+		lead += max(e.floor.Sub(getMidpoint(e.origin).Add(local.uptime)), 0)
 	}
 	return min(max(lead, 0), MaxLead), min(max(lag, 0), MaxLead)
 }

@@ -74,6 +74,9 @@ var clockMutations = []Mutation{
 	{"fleet-time-changes-without-transition", scenarios, "TestMembersKeepOrderWhileTheirMedianChanges", []Edit{
 		{"internal/clock/estimate.go", `if t := e.transition; t.endsAt != 0 {`, `if t := e.transition; false {`},
 	}},
+	{"transition-wait-ignores-floor", "internal/clock", "TestWaitInTransitionOutlastsFloor", []Edit{
+		{"internal/clock/estimate.go", `if lead > 0 {`, `if false {`},
+	}},
 	{"fleet-counts-machine-twice", scenarios, "TestMembersOfOneMachineHaveOneVote", []Edit{
 		{"internal/clock/median.go", `votes = selectVotePerMachine(votes)`, ``},
 	}},
