@@ -47,3 +47,6 @@ succeed after the overload. The recovery at full load on real machines has not b
 
 **Tests.** `TestStoreOnlyModeRecoversFromOverloadOfQueueingStore` was the expected failure. `TestStoreOnlyModeRecoversFromStallOfQueueingStore` is new.
 `TestStoreOnlyModeNeedsMoreStoreCapacityThanPeerMode` replaces the expected failure that asked for the capacity of peer mode.
+
+**An unexplained dip beyond the capacity.** With 400 requests per second, about 1% of the runs have some seconds in which only a third of the publishes succeed. One such run had 38 unknown outcomes
+in 4 s, where others have at most 3. It has not been traced, and can fail the last of those tests.

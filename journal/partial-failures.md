@@ -135,6 +135,31 @@ Not kept: a limit on calls that follows the lowest of eight lag samples, so that
 With 0.07 cores per instance and twelve times the load, 0 to 1% of the failed publishes were unknown in six runs, although callers still failed over from running members. They were last retries with under 200 ms left.
 Requiring the longer commit time for 4 s after a refusal made no difference in three runs (0 to 0.3%), and is not kept.
 
-## Already met
+## All faults at peak load
 
-With a third of 30 members cut off from their peers, and with growth from 20 to 200 members in 9 s, one run each met its p99 before these changes.
+Real processes on 32 cores, `fleet --peers --api table --scale 0.1 --records 1`, after a warm-up of 14 s. Events followed each other in twelve runs without a violation, and no instance exceeded 248 MiB.
+Each figure is one phase of 4 to 20 s; a pair is two runs. Times are the `publish` p99 in ms, at healthy instances.
+
+| Event | Required | Measured | With read leases |
+| --- | --- | --- | --- |
+| 10% killed per minute; a deployment at the pace of 4 minutes; growth from 6 to 60 in 9 s | 400 | 209; 213; 385 | Deployment: 218 |
+| 5% at a quarter of their CPU | 99.9%, 500 | 100%, 207 and 216 | |
+| 5% of the members, all owners, pause; flap | 500 from 5 s on | 233, 232; 201, 217 | 217; 208 |
+| They cannot PUT; are 500 ms late | The same | **796, 693**, from the next phase's fault in the last second, and about 200 before it; 187, 203 | |
+| A third reach the store four times more slowly | 500 from 20 s on | 195, 209 | |
+| A third lose their peer network | 2,000 there, 500 elsewhere | 1,271, 1,546; 278, **753** ([the cause](bug-isolated-owner-keeps-head.md), probably) | |
+| 1% of the requests get 503 | `poll` p99 200 | 104, 107 | |
+| The store becomes five times slower | No publish fails | None; 1,105, 1,422 | None; 1,024 |
+| The bucket admits 78%; 39% (virtual time, cold) | 99.9% of the publishes, 99% of the reads | 100% and 99.0-99.5%; 99.98% and **37-72%** | |
+| Twice the load; four times | Recovered in 15 s, under 1% unknown | No failure; 99.88% answered, none unknown, recovered at once | |
+| Restart; loss of a storage node | Recovered in 15 s | 1 s; no failure | |
+| A third cut off from everything for 20 s | The others keep 99.9% | 100% in virtual time | 100%, also on its return |
+| All peer traffic cut for 20 s | 99% of the publishes; recovered in 15 s | 100%, and 20% of the polls; 3 s | |
+| Empty database (virtual time, half the publishes, a twentieth of the reads) | Recovered in 30 s | No failure | |
+| 3 million agents connect | | **Not measured** | |
+| Store-only: twice the load; restart | Recovered in 15 s | No failure; 1 s. The other two events were not measured | |
+
+One drawn combination with leases, a peer cut of 31% with `bucket-limit=0.16` at 1.6 times the load, left the connected members 99.98% of their publishes and **97%** of their polls. Their worst second had a p99 of 1,382.
+The isolated ones answered **11%** of theirs, and the fleet's recovery took 10 s.
+
+With 12 members and a single head, the five times slower store fails no publish, but its p99 exceeded 2 s in **2 of 10** runs in virtual time.

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/nuvola-fleet/ledger/internal/base/background"
+	"github.com/nuvola-fleet/ledger/internal/lab/knownbug"
 	"github.com/nuvola-fleet/ledger/internal/placement"
 	"github.com/nuvola-fleet/ledger/objectstore"
 )
@@ -263,5 +264,17 @@ func TestRestartedFleetReplacesAssignment(t *testing.T) {
 			member.killInstance()
 		}
 		f.startBusyFleet(*memberCount, headCount)
+	})
+}
+
+func TestIsolatedOwnerLearnsThatItsHeadHasMoved(t *testing.T) {
+	bug := knownbug.ExpectFailure(t, "isolated-owner-keeps-head")
+	runFleet(t, 0, func(_ *testing.T, f *testFleet) {
+		_, expected := f.startBusyFleet(8, 1)
+		owner, _ := f.separateMember(expected[0])
+		owner.node.SetCut(true, true)
+		if time.Sleep(15 * time.Second); !owner.IsIsolated() || owner.isOwnerFor(owner, 0) {
+			bug.Errorf("isIsolated=%t assignment=%+v, expected an isolated member without its head", owner.IsIsolated(), owner.getTable().Assignment)
+		}
 	})
 }
