@@ -26,8 +26,8 @@ Every test ran between 1 and 100 times, by its cost, and the simulations and ben
 
 | Test | Finding | Now |
 | --- | --- | --- |
-| `TestStoreOnlyModeNeedsMoreStoreCapacityThanPeerMode`: 25% of the publishes succeeded, expected 40% | No regression. Version 0.4 has a median of 75% and a minimum of 46% in 190 runs, and this version 75% and 48%. The window had 4 s and 118 calls, and the calls in flight fail together. In runs of 36 s, both versions have single windows near 50% between windows of 75%. The 25%, with 22 unknown outcomes, did not recur in 490 runs | 55% in a window of 24 s. 30 runs have 70 to 79% |
-| `TestReadOfBusyHeadsStoresShortBarriers`: a commit took 798 ms, expected 750 | 13 of 90 runs exceed 550 ms. The wrong guess was the barriers: most slow commits start after their removal. A trace showed their head moving to another group of combiners | One group. 120 runs stay below 550 ms, and the bound is 650 ms |
+| `TestStoreOnlyModeNeedsMoreStoreCapacityThanPeerMode`: 25% of the publishes succeeded, expected 40% | No regression. Version 0.4 has a median of 75% and a minimum of 46% in 190 runs, and this version 75% and 48%. The window had 4 s and 118 calls, and the calls in flight fail together. In runs of 36 s, both versions have single windows near 50% between windows of 75%. The 25%, with 22 unknown outcomes, did not recur in 490 runs, but does in longer ones: see below | The 40% in 4 s, and also 55% in 24 s. The second alone was weaker |
+| `TestReadOfBusyHeadsStoresShortBarriers`: a commit took 798 ms, expected 750 | 13 of 90 runs exceed 550 ms. The wrong guess was the barriers: most slow commits start after their removal. A trace showed their head moving to another group of combiners. A review found that they also need the reader | With one group, 120 runs stay below 550 ms, and the bound is 650 ms. With moves the bound is 1 s: 750 ms needs a change of the library |
 | `TestAuditOfMixedFleetHasNoViolation` | Found by reading: a slow start could use up the 4 s before a required kind of round | Each kind runs at least once |
 | `TestLargeTransactionsDoNotOverflowSlot` | It sometimes stores more than the 1,000 objects that a helper listed | The helper reads every page |
 | `TestActivityListsOwnerWithoutReportAsSilent` | A rare data race: it replaced the clock of a running instance after `synctest.Wait`, which orders only earlier accesses | The instance's store hides the viewers |
@@ -37,6 +37,12 @@ The first two replacements were weaker, and further runs contradict both finding
 
 - The dip recurs. One of 93 runs had windows of 74, 61, 47, 76, 32 and 34%, with 38 unknown outcomes in one window; no other window had more than 3. The cause is unknown. A mean over 24 s hides one such window, so the test also has its bound of 40% for the first 4 s again. That run's mean, 54%, would fail too.
 - A slow commit needs both a move and the reader. Of 120 runs each, none exceeded 550 ms without the reader (94 of them had moves), none with one group, and 15 with both. `TestReadOfMovingHeadsStoresShortBarriers` keeps that case, with a bound of 1 s. One of 236 runs exceeds the original 750 ms.
+
+### Open: a combined head can stall on a saturated store
+
+With 400 requests per second for a load that needs 1,000, 3 of 1,132 runs of 28 s had a window of 4 s with 9 to 36 unknown outcomes, and windows with 32 to 44% of the publishes. The PUTs of heads fall to between a
+quarter and a half, the failed commits have waited 4.5 s for another writer of the busiest head, and a takeover follows. The cause of the stall is unknown, and no script shows it.
+Those runs were all above both bounds of the test, but it can still fail for this reason.
 
 ## A fault in the order of timestamps
 
