@@ -5,6 +5,7 @@ A range deletion gives no version to a key without a value, so the job's deletio
 
 Every range deletion by the application now reads the list of unfinished imports and restores. For one that overlaps, it also reads the batch log, and deletes each key whose current version is that job's deletion.
 The commit validates both reads, so a job that starts or commits a batch meanwhile makes the closure run again. The cancellation is unchanged.
+A deletion that reaches its `Limit` does so up to its last record. The first fix had skipped it.
 
 | Option, compared by reasoning | Why not |
 | --- | --- |

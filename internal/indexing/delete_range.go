@@ -59,7 +59,7 @@ func (s *RunState) DeleteRange(d *catalog.TableDeclaration, scan read.Scan) erro
 		s.DeleteRecord(d, record.Key)
 	}
 	if len(records) == scan.Limit { // The rest of the range stays.
-		return nil
+		scan.Keys = scan.GetKeysBefore(records[len(records)-1].Key)
 	}
 	revertible, err := jobs.ListAllRevertibleDeletions(s.Run, scan.Keys, d.HasRecordKey)
 	for _, key := range revertible {

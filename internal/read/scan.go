@@ -33,6 +33,14 @@ type Scan struct {
 	firstPageStart string
 }
 
+// GetKeysBefore returns the part of scan.Keys that the scan passes before key.
+func (scan Scan) GetKeysBefore(key string) keyrange.Range {
+	if scan.Reverse {
+		return keyrange.Range{Start: key + "\x00", End: scan.Keys.End}
+	}
+	return keyrange.Range{Start: scan.Keys.Start, End: key}
+}
+
 // SelectPart returns the scan of up to limit entries in keys, which are a part of scan.Keys.
 // Unlike a new Scan, it does not take keys.Start for a consumer's position.
 func (scan Scan) SelectPart(keys keyrange.Range, limit int) Scan {

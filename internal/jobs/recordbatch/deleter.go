@@ -10,6 +10,7 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/base/failure"
 	"github.com/nuvola-fleet/ledger/internal/catalog"
 	"github.com/nuvola-fleet/ledger/internal/engine"
+	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
 	"github.com/nuvola-fleet/ledger/internal/format/tree"
 	"github.com/nuvola-fleet/ledger/internal/indexing"
 	"github.com/nuvola-fleet/ledger/internal/jobs"
@@ -37,8 +38,10 @@ func (d *Deleter) GetRoundSize() int { return roundWidth * max(d.batchSize, cata
 
 // DeleteRange deletes the records of scan, each of which has existed during the call.
 func (d *Deleter) DeleteRange(ctx context.Context, scan read.Scan) error {
-	if err := d.repeatRevertibleDeletions(ctx, scan); err != nil {
-		return err
+	if scan.Limit == 0 {
+		if err := d.repeatRevertibleDeletions(ctx, scan.Keys); err != nil {
+			return err
+		}
 	}
 	var isDeleted bool
 	_, err := jobs.CommitTransaction(ctx, d.Engine, func(run *engine.Run) (err error) {
@@ -50,20 +53,28 @@ func (d *Deleter) DeleteRange(ctx context.Context, scan read.Scan) error {
 	}
 	layout := d.Table.Layout
 	layout.OmitsValues = true
-	return layout.VisitPages(ctx, d.Engine, nil, scan, func(page []tree.Entry) (bool, error) {
+	passedKeys, recordCount := scan.Keys, 0
+	err = layout.VisitPages(ctx, d.Engine, nil, scan, func(page []tree.Entry) (bool, error) {
 		keys := make([]string, len(page))
 		for index, record := range page {
 			keys[index] = record.Key
 		}
+		if recordCount += len(keys); len(keys) > 0 && recordCount == scan.Limit {
+			passedKeys = scan.GetKeysBefore(keys[len(keys)-1])
+		}
 		return true, d.DeleteRecords(ctx, keys)
 	})
+	if err != nil || scan.Limit == 0 {
+		return err
+	}
+	return d.repeatRevertibleDeletions(ctx, passedKeys)
 }
 
-// repeatRevertibleDeletions keeps the cancellation of a job from returning records of scan. A scan with a limit may leave any record.
-func (d *Deleter) repeatRevertibleDeletions(ctx context.Context, scan read.Scan) (err error) {
-	for hasMore := scan.Limit == 0; hasMore && err == nil; {
+// repeatRevertibleDeletions keeps the cancellation of a job from returning records in scope.
+func (d *Deleter) repeatRevertibleDeletions(ctx context.Context, scope keyrange.Range) (err error) {
+	for hasMore := true; hasMore && err == nil; {
 		_, err = jobs.CommitTransaction(ctx, d.Engine, func(run *engine.Run) error {
-			keys, err := jobs.ListRevertibleDeletions(run, scan.Keys, d.Table.HasRecordKey, maxBatchSize)
+			keys, err := jobs.ListRevertibleDeletions(run, scope, d.Table.HasRecordKey, maxBatchSize)
 			for _, key := range keys {
 				indexing.GetRunState(run).DeleteRecord(d.Table, key)
 			}
