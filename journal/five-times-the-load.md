@@ -46,3 +46,31 @@ No run had a violation. The answer to the first question is yes, where the hosts
 | Five machines account for two fifths of the slowest publishes' time, and admission refused 1,836 calls per second | An instance with stolen time fails its own calls |
 | 35 merges in 50 s of steady load | The layout had not settled after the ramp |
 | The store sent 4.2 GB/s | The downloads above, which were not fixed yet |
+
+## The whole load for 3 minutes, at `9bf2bd98`
+
+Between the runs, [downloads](put-copies.md) were reduced, [the ceiling of a partition](partition-ceiling.md) rose, new pieces began to wait minutes before they merge,
+and [placement avoids slow machines](partial-failures.md). They went in together, so this run does not separate their gains.
+
+400 clients and 56 storage nodes, without leases, after 100 s of warm-up. The median client was 50% busy and lost 3% of its CPU time. In each minute, 13 to 18 lost 30 to 65%.
+The final check compared 7.65 million transactions with the database, and found no violation.
+
+| Minute | `publish` p50 / p99 | Answered | `poll` p99 | Merges per second | Overloaded peer calls per second |
+| --- | --- | --- | --- | --- | --- |
+| First | 177 / 332 | 100.00% | 173 | 0 | 13 |
+| Second | 179 / 415 | 99.82% | 188 | Under 0.05 | 245 |
+| Third | 191 / 1,861 | 99.66% | 334 | 0.8 | 3,804 |
+| All | 182 / **595** | **99.83%**; 99.79% in the worst group of ranks | 231 | | |
+
+An operation took 855 µs of CPU time, the largest instance had 456 MiB, and the store sent 2.4 GB/s. The bill was $2.38 per million commits and $0.053 per million reads.
+4% of the failed publishes had an unknown outcome.
+
+**The target is missed.** The slowest calls were not traced, so these causes come from the counters.
+
+| Evidence | Probable cause | What to try next |
+| --- | --- | --- |
+| The worst seconds begin with the merges, about 220 s after the start. PUTs of heads fell from 4,400 to 3,800 per second, and their mean size rose from 99 to 140 KB | The ramp leaves more heads than the rule aims at. The delay only postponed their merges, which then all ran at peak load | Limit the merges that run at once in a fleet, and merge no head whose owner has a queue |
+| One head on one member was the largest part of the tail in the first two minutes, and the same head in the last | A slow owner is not replaced, although 6 to 10 units per second move | Find out whether its member or its storage node was slow |
+| 170 to 320 store errors per second, against 110 with 72 storage nodes | Too few storage nodes, or their limit per object | Record the storage nodes' load with the run |
+
+**Wrong guess.** I took the merges of the first run for an oscillation that a delay would end. A run of one minute would have confirmed that, and been wrong.
