@@ -59,3 +59,5 @@ The steps took 18,000 s of CPU time, which is 9.4 minutes on 32 cores. The race 
 - Three sequences of steps overlap, instead of three stages that each waited for their slowest package.
 - The mutations use the ordinary build cache, and all share one build. Their own cache compiled the module a further time.
 - `nice` for the race tests was rejected: it would starve those that use real time.
+
+One run then took 14.7 minutes, and one beside other load 21.4. The race step is still the critical path: it compiled for 342 s beside the linter, and its two longest shards took 481 and 465 s. Not tried: a lower priority for the linter, and shards of one test for the simulations.
