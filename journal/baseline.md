@@ -89,3 +89,20 @@ Each commit ran its own harness and storage nodes, and these differ too:
 The library also changed in several ways at once: status placement, combining, the S3 request path, and the flush and split
 thresholds. One run separates the first of these. At `9f4e544`, `--status dedicated` gives a `publish` p99 of 452 ms and a
 bill of $33.46, against 344 ms and $20.54 for colocated status (a 60 s run with 2% of the instances killed per minute).
+
+## Version 0.5 with read leases, at `10a14f6d`
+
+The commit alternated three times with `94799d98`: `ledger bench fleet --scale 0.1 --api table --duration 12s`, with 45 s of warm-up in peer mode, 20 s with late PUTs, 15 s for `publish-checked` and 8 s in store-only mode.
+No run had a violation, and every call was answered. **Only the third run of `10a14f6d` had its cores.** The others waited for them for 530 to 2,730 core-seconds, so these are not three clean pairs.
+
+| `publish` p50 / p99, ms | First | Second | Third |
+| --- | --- | --- | --- |
+| `94799d98`, peers | 176 / 287 | 177 / 275 | 172 / 272 |
+| Peers | 183 / 371 | 146 / 237 | 125 / 222 |
+| Leases | 307 / 732 | 127 / 213 | 123 / 192 |
+| Late PUTs | 167 / 332 | 140 / 223 | 128 / 206 |
+| `publish-checked` | 133 / 342 | 130 / 280 | 116 / 211 |
+| `94799d98`, store-only | 184 / 345 | 182 / 353 | 181 / 342 |
+| Store-only | 233 / 611 | 188 / 360 | 180 / 346 |
+
+In the third run with leases, a poll took 1 / 5 ms, an operation 846 µs of CPU time, and a month $54,700. In the first, a poll took 33 / 303 ms.

@@ -24,3 +24,21 @@ To widen the window of the first failure, a temporary check searched every revis
 At c2de9258, both seeds of `TestTenants` failed in another way: a call was [refused after a slow first read](bug-slow-store-clock-refuses-removal.md), even after the faults had ended.
 In seed 1028, that read included the nodes of the claim, which are no longer timed. In seed 31, `DeleteParent` read about ten heads one after another, which took over 500 ms.
 Nothing has changed that, so without a store time a repetition may not help.
+
+## Open: two seeds of version 0.5
+
+At `10a14f6d`, `TestSimulation` ran seeds 900000 to 900699 and 910000 to 915999, each with the default fleet and with `-fleet=peers`. Two of the 13,400 runs failed. Neither has a directed test yet.
+
+### Seed 910105, with peers: timestamp order
+
+A commit sorts 45 minutes before one that was acknowledged before it began. Six replays gave the same history.
+
+The fleet has two members, and the store reports no time. The first member's wall clock steps several times within a second, by up to an hour, while its peer link is cut repeatedly.
+At 2.47 s it commits with its own wrong time, and the second member then commits to another head with the right time.
+
+[The guarantees](../docs/guarantees.md) assume that most reference machines have correct clocks, which one of two is not. But they also say that one of two machines follows the other, and the simulation expects order here.
+It is not known which branch of `clock.estimate` accepted the step, or whether a larger fleet can reach it.
+
+### Seed 912265: progress
+
+A transaction with a timeout of 250 ms was refused after the faults had ended. It spent all of that time outside requests, probably in a backoff. It has not been replayed.
