@@ -13,7 +13,8 @@ import (
 )
 
 const (
-	maxPublishTries     = 6
+	maxTriesDuringClose = 6
+	maxBackoffShift     = 2
 	maxUnpublishedCount = 4096
 )
 
@@ -53,8 +54,9 @@ func (d *Directory) publishStarts(ctx context.Context) {
 
 // publishGroup adds starts, which were in one page, to their pages. One page takes
 // about ten PUTs per second, so each PUT also carries every other known start key.
+// A lost race means that another instance has made progress, so only ctx and Close limit the tries.
 func (d *Directory) publishGroup(ctx context.Context, starts []string) error {
-	for tryCount := 0; len(starts) > 0 && tryCount < maxPublishTries; {
+	for tryCount := 0; len(starts) > 0 && (tryCount < maxTriesDuringClose || !d.client.Tasks.IsDraining()); {
 		stored, err := d.loadPage(ctx, d.getPageRange(starts[0]).Start)
 		if err != nil {
 			return err
@@ -84,7 +86,7 @@ func (d *Directory) publishGroup(ctx context.Context, starts []string) error {
 			starts = starts[count:]
 			continue
 		}
-		if err := background.SleepFor(ctx, d.client.Settings.AddJitter(d.client.GetSlowRoundTrip()<<tryCount)); err != nil {
+		if err := background.SleepFor(ctx, d.client.Settings.AddJitter(d.client.GetSlowRoundTrip()<<min(tryCount, maxBackoffShift))); err != nil {
 			return err
 		}
 		tryCount++

@@ -1,8 +1,10 @@
 package directory
 
 import (
+	"context"
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -12,6 +14,7 @@ import (
 	_ "github.com/nuvola-fleet/ledger/internal/lab/racetest"
 	"github.com/nuvola-fleet/ledger/internal/policy"
 	"github.com/nuvola-fleet/ledger/internal/storeio"
+	"github.com/nuvola-fleet/ledger/objectstore"
 	"github.com/nuvola-fleet/ledger/objectstore/faultstore"
 	"github.com/nuvola-fleet/ledger/objectstore/memstore"
 )
@@ -24,7 +27,7 @@ func newTestStore(t *testing.T) *faultstore.Store {
 	return store
 }
 
-func openTestDirectory(t *testing.T, store *faultstore.Store) *Directory {
+func openTestDirectory(t *testing.T, store objectstore.Store) *Directory {
 	t.Helper()
 	settings := config.NewConfig()
 	settings.DirectoryPageSize = testPageSize
@@ -67,6 +70,39 @@ func TestRacingPublishersStoreEveryStartInFewPages(t *testing.T) {
 		slices.Reverse(expected)
 		if starts := d.ListNextStarts(keys, true, 50); !slices.Equal(starts, expected[1:51]) {
 			t.Errorf("starts=%q in reverse, expected %q", starts, expected[1:51])
+		}
+	})
+}
+
+// racedStore has a competitor publish one of starts before each PUT of a page.
+type racedStore struct {
+	objectstore.Store
+	competitor *Directory
+	starts     chan string
+}
+
+func (s racedStore) PutObject(ctx context.Context, name string, body []byte, expectedETag objectstore.ETag) (objectstore.ETag, error) {
+	if strings.Contains(name, "directory/") && len(s.starts) > 0 {
+		s.competitor.PublishStarts([]string{<-s.starts})
+		synctest.Wait()
+	}
+	return s.Store.PutObject(ctx, name, body, expectedETag)
+}
+
+func TestPublisherStoresStartAfterManyLostRaces(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const raceCount = 2 * maxTriesDuringClose
+		store := memstore.NewStore()
+		raced, expected := racedStore{store, openTestDirectory(t, store), make(chan string, raceCount)}, []string{"k", "ka"}
+		for number := range raceCount {
+			expected = append(expected, fmt.Sprintf("kb%02d", number))
+			raced.starts <- expected[len(expected)-1]
+		}
+		openTestDirectory(t, raced).PublishStarts([]string{"ka"})
+		time.Sleep(10 * time.Second)
+
+		if starts, err := openTestDirectory(t, store).ListStarts(t.Context(), keyrange.ForPrefix("k")); err != nil || !slices.Equal(starts, expected) {
+			t.Errorf("starts=%q err=%v, expected %q", starts, err, expected)
 		}
 	})
 }
