@@ -146,6 +146,7 @@ func (d *driver) loadPartitions(ctx context.Context, count int, loadPartition fu
 		return loadPartition(ctx, position*d.options.MachineCount+d.options.MachineIndex)
 	})
 	if err == nil {
+		d.reportStep("Loaded this machine's partitions")
 		err = d.waitForMachines(ctx, "loaded")
 	}
 	if err != nil || d.options.MachineIndex != 0 {

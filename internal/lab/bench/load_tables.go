@@ -40,7 +40,7 @@ func (d *driver) loadTables(ctx context.Context, id storeio.DatabaseID, options 
 		}
 		writer := bulk.NewWriter(ctx, client, names, keys)
 		defer writer.Close()
-		for version := range partitions[index].Records {
+		for version := range prefetchValues(partitions[index].Records) {
 			if err := writer.AddVersion(version); err != nil {
 				return err
 			}

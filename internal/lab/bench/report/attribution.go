@@ -12,8 +12,8 @@ import (
 )
 
 const (
-	// slowestShare of the operations are attributed. Each machine contributes at most its slowest exportedShare.
-	slowestShare, exportedShare = 0.01, 0.1
+	// slowestShare of the operations are attributed in full. Each machine keeps the heads and members of its slowest tailShare.
+	slowestShare, tailShare = 0.01, 0.1
 	// bucketsPerDoubling is the number of latency buckets from a latency to its double.
 	bucketsPerDoubling = 12
 	listedCauseCount   = 8
@@ -82,25 +82,36 @@ func (t *OperationTotals) selectSlowest(share float64) StepProfile {
 	return selected
 }
 
+// splitSteps returns the slowest tailShare of the operations, and the others without their heads, members and machines.
+func (t *OperationTotals) splitSteps() (tail, typical StepProfile) {
+	tail, typical = t.selectSlowest(tailShare), StepProfile{}
+	for bucket, times := range t.Steps {
+		if tail[bucket] == nil {
+			typical[bucket] = &StepTimes{OperationCount: times.OperationCount, ByStep: times.ByStep}
+		}
+	}
+	return tail, typical
+}
+
 // Cause is the mean time that an operation has spent in one step, head or member.
 type Cause struct {
 	Name         string  `json:"name"`
 	Milliseconds float64 `json:"ms"`
 }
 
-// Attribution says where the slowest 1% of the operations of one name have spent their time. Each list has the largest causes.
+// Attribution says where some operations of one name have spent their time. Each list has the largest causes.
 type Attribution struct {
 	Count    int64   `json:"count"`
 	ByStep   []Cause `json:"by_step"`
-	ByHead   []Cause `json:"by_head"`
-	ByMember []Cause `json:"by_member"`
+	ByHead   []Cause `json:"by_head,omitempty"`
+	ByMember []Cause `json:"by_member,omitempty"`
 	// ByMachine divides the time by the machine at which the operations arrived.
-	ByMachine []Cause `json:"by_machine"`
+	ByMachine []Cause `json:"by_machine,omitempty"`
 }
 
-func (t *OperationTotals) summarizeSlowest() Attribution {
+func (p *StepProfile) summarizeCauses() Attribution {
 	var sum StepTimes
-	for _, times := range t.selectSlowest(slowestShare) {
+	for _, times := range *p {
 		sum.addTimes(times)
 	}
 	listCauses := func(times map[string]time.Duration) (causes []Cause) {

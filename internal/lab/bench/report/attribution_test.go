@@ -14,6 +14,9 @@ func TestSlowestOperationsOfAllMachinesAreAttributed(t *testing.T) {
 		recorder := NewRecorder(0, time.Minute)
 		for index := range 1000 {
 			step := telemetry.Step{Kind: telemetry.StepPrewrite, HeadStart: "slug/", Member: "fast", Duration: 100 * time.Millisecond}
+			if index >= 500 {
+				step.Kind, step.Duration = telemetry.StepReadNode, 50*time.Millisecond
+			}
 			if machineIndex == 1 && index < 20 {
 				step = telemetry.Step{Kind: telemetry.StepCommit, HeadStart: "org/\x00", Member: "slow", Duration: time.Second}
 			}
@@ -29,6 +32,11 @@ func TestSlowestOperationsOfAllMachinesAreAttributed(t *testing.T) {
 	expected := Attribution{20, []Cause{{"commit", 1000}, {"client", 5}}, []Cause{{`org/\x00`, 1000}}, []Cause{{"slow", 1000}}, []Cause{{"1", 1005}}}
 	if slowest := result.Operations["publish"].Slowest; !reflect.DeepEqual(slowest, expected) {
 		t.Errorf("slowest=%+v, expected %+v", slowest, expected)
+	}
+	// The tail of 10% ends inside the bucket of 105 ms, which it then includes.
+	expected = Attribution{Count: 1000, ByStep: []Cause{{"read_node", 50}, {"client", 5}}}
+	if typical := result.Operations["publish"].Typical; !reflect.DeepEqual(typical, expected) {
+		t.Errorf("typical=%+v, expected %+v", typical, expected)
 	}
 	if busiest, machine := result.Usage.BusiestInstances[0], result.Usage.Machines[0]; busiest.Name != "slow" || busiest.CPUPercent != 50 || machine.StolenPercent != 25 {
 		t.Errorf("busiest=%+v machine=%+v, expected slow at 50%% and 25%% stolen", busiest, machine)

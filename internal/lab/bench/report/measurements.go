@@ -121,7 +121,9 @@ func addOperations(sums *map[string]*OperationTotals, operations map[string]*Ope
 	for name, source := range operations {
 		totals := getOrCreate(sums, name)
 		totals.Latencies.addLatencies(&source.Latencies)
-		totals.Steps.addProfile(source.selectSlowest(exportedShare))
+		tail, typical := source.splitSteps()
+		totals.Steps.addProfile(tail)
+		totals.Steps.addProfile(typical)
 		totals.GetCount += source.GetCount
 		totals.RoundTripCount += source.RoundTripCount
 		totals.RetryCount += source.RetryCount

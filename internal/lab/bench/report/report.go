@@ -61,6 +61,8 @@ type Operation struct {
 	RetryCount             int64            `json:"retries"`
 	Errors                 map[string]int64 `json:"errors"`
 	Slowest                Attribution      `json:"slowest"`
+	// Typical has the fastest 90%.
+	Typical Attribution `json:"typical"`
 }
 
 // Requests holds request counts by type.
@@ -217,6 +219,8 @@ func (r *Report) summarizePeriod(p *Period, targets []Target) {
 func (t *OperationTotals) summarizeOperation(durationSeconds float64) Operation {
 	successCount := t.Latencies.getSuccessCount()
 	count := successCount + t.Latencies.FailureCount
+	slowest := t.selectSlowest(slowestShare)
+	_, typical := t.splitSteps()
 	return Operation{
 		Count:                  count,
 		RatePerS:               computeRatio(float64(successCount), durationSeconds),
@@ -226,7 +230,8 @@ func (t *OperationTotals) summarizeOperation(durationSeconds float64) Operation 
 		RoundTripsPerOperation: computeRatio(float64(t.RoundTripCount), float64(count)),
 		RetryCount:             t.RetryCount,
 		Errors:                 addValues(nil, t.ErrorCounts),
-		Slowest:                t.summarizeSlowest(),
+		Slowest:                slowest.summarizeCauses(),
+		Typical:                typical.summarizeCauses(),
 	}
 }
 
