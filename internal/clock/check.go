@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/nuvola-fleet/ledger/internal/base/background"
@@ -39,6 +40,7 @@ func (c *Clock) PrepareCommitClock(ctx context.Context, names Names, readHeads f
 	if c.readClocks().source != sourceStore {
 		return nil
 	}
+	c.startNarrowing(names)
 	// A timestamp is the lower bound of the store's time. An acknowledged commit can be as late as the upper bound.
 	uncertainty := min(first.bounds.Latest.Sub(first.bounds.Earliest), clockTolerance)
 	return background.SleepFor(ctx, first.uptime+uncertainty-c.environment.GetUptime())
@@ -69,23 +71,43 @@ func (c *Clock) adoptVerdict(stored Reports) {
 	}
 }
 
-// startClockCheck runs at most once per clockCheckInterval. Its work outlives the call, so that calls with short deadlines make progress.
-func (c *Clock) startClockCheck(names Names, readHeads func(context.Context) error) {
-	due, uptime := c.nextCheckUptime.Load(), c.environment.GetUptime()
-	if int64(uptime) < due || !c.nextCheckUptime.CompareAndSwap(due, int64(uptime+clockCheckInterval)) {
+// startIfDue runs check unless it has begun within clockCheckInterval, which dueUptime records.
+// It outlives the call, so that calls with short deadlines make progress.
+func (c *Clock) startIfDue(dueUptime *atomic.Int64, check func(ctx context.Context, isFirst bool)) {
+	due, uptime := dueUptime.Load(), c.environment.GetUptime()
+	if int64(uptime) < due || !dueUptime.CompareAndSwap(due, int64(uptime+clockCheckInterval)) {
 		return
 	}
 	c.environment.Tasks.StartGoroutine(func(ctx context.Context) {
 		ctx, cancel := context.WithTimeout(ctx, clockCheckInterval)
 		defer cancel()
+		check(ctx, due == 0)
+	})
+}
+
+// startClockCheck looks for a third source, if the instance is undecided.
+func (c *Clock) startClockCheck(names Names, readHeads func(context.Context) error) {
+	c.startIfDue(&c.nextCheckUptime, func(ctx context.Context, isFirst bool) {
 		if !c.readClocks().isDecided {
 			c.environment.Telemetry.ReportFailure(ctx, "select clock", c.searchStoredTimes(ctx, names, readHeads))
 		}
-		if due == 0 {
+		if isFirst {
 			close(c.firstSearchDone)
 		}
-		c.narrowTimeBounds(ctx, names)
+		c.startNarrowing(names)
 	})
+}
+
+// startNarrowing has its own interval, because an instance can change to the store's time between two checks.
+func (c *Clock) startNarrowing(names Names) {
+	if reading := c.readClocks(); reading.source == sourceStore && c.isWide(reading.bounds) {
+		c.startIfDue(&c.nextNarrowingUptime, func(ctx context.Context, _ bool) { c.narrowTimeBounds(ctx, names) })
+	}
+}
+
+// isWide reports whether a further reply can narrow bounds.
+func (c *Clock) isWide(bounds timeBounds) bool {
+	return getWidth(bounds) > 2*c.environment.GetRoundTrip()
 }
 
 // narrowTimeBounds shortens the wait of an instance that uses the store's time. A reply reports whole
@@ -93,10 +115,9 @@ func (c *Clock) startClockCheck(names Names, readHeads func(context.Context) err
 func (c *Clock) narrowTimeBounds(ctx context.Context, names Names) {
 	const maxRequestCount = 8
 	for range maxRequestCount {
-		reading := c.readClocks()
-		width := reading.bounds.Latest.Sub(reading.bounds.Earliest)
-		arrival := reading.bounds.Earliest.Add((width + c.environment.GetRoundTrip()) / 2)
-		if reading.source != sourceStore || width <= 2*c.environment.GetRoundTrip() || background.SleepFor(ctx, time.Second-time.Duration(arrival.Nanosecond())) != nil {
+		bounds := c.readClocks().bounds
+		arrival := getMidpoint(bounds).Add(c.environment.GetRoundTrip() / 2)
+		if !c.isWide(bounds) || background.SleepFor(ctx, time.Second-time.Duration(arrival.Nanosecond())) != nil {
 			return
 		}
 		_, _ = c.loadClockVotes(ctx, names) // Only the time of the reply matters.

@@ -41,7 +41,8 @@ type Clock struct {
 	fleet            Fleet
 	// firstSearchDone is closed after the first search for the readings of other clocks.
 	firstSearchDone chan struct{}
-	nextCheckUptime atomic.Int64
+	// nextCheckUptime and nextNarrowingUptime are arguments of startIfDue.
+	nextCheckUptime, nextNarrowingUptime atomic.Int64
 	// storedLags is the last result of storeClockLag, or nil.
 	storedLags atomic.Pointer[[]Report]
 

@@ -181,19 +181,46 @@ func (c *dateHeaderConnection) GetObject(ctx context.Context, name string, cache
 	return object, err
 }
 
-// The calls start at whole seconds, so their own replies never narrow the bounds.
+// sleepUntilWholeSecond keeps the replies of the next short call from narrowing the bounds.
+func sleepUntilWholeSecond() { time.Sleep(time.Second - time.Duration(time.Now().Nanosecond())) }
+
+func (c *cluster) requireShortCallCommits(db *ledger.DB) {
+	c.t.Helper()
+	var err error
+	for range 10 {
+		sleepUntilWholeSecond()
+		ctx, cancel := context.WithTimeout(c.t.Context(), 5*scenario.RoundTrip)
+		_, err = db.RunTransaction(ctx, putValues("a=1"))
+		cancel()
+	}
+	requireNoError(c.t, err)
+}
+
+func (c *cluster) openWithDateHeaders(wallOffset time.Duration) *ledger.DB {
+	c.t.Helper()
+	sleepUntilWholeSecond()
+	db, err := ledger.OpenDatabase(c.t.Context(), &dateHeaderConnection{Connection: scenario.NewConnection(c.store)},
+		withClockOffset(wallOffset), ledger.WithLogger(slog.New(slog.DiscardHandler)))
+	requireNoError(c.t, err)
+	return db
+}
+
 func TestShortCallsCommitAtStoreTime(t *testing.T) {
 	runScenario(t, threePartitions, func(c *cluster) {
-		db, err := ledger.OpenDatabase(c.t.Context(), &dateHeaderConnection{Connection: scenario.NewConnection(c.store)},
-			withClockOffset(time.Hour), ledger.WithLogger(slog.New(slog.DiscardHandler)))
-		requireNoError(c.t, err)
+		db := c.openWithDateHeaders(time.Hour)
 		defer func() { requireNoError(c.t, db.Close(c.t.Context())) }()
-		for range 10 {
-			time.Sleep(time.Second - time.Duration(time.Now().Nanosecond()))
-			ctx, cancel := context.WithTimeout(c.t.Context(), 5*scenario.RoundTrip)
-			_, err = db.RunTransaction(ctx, putValues("a=1"))
-			cancel()
-		}
-		requireNoError(c.t, err)
+		c.requireShortCallCommits(db)
+	})
+}
+
+// The instance is undecided at its first check, and uses its wall clock until it reads a commit that refutes it.
+func TestShortCallsCommitAfterChangeToStoreTime(t *testing.T) {
+	runScenario(t, threePartitions, func(c *cluster) {
+		time.Sleep(time.Hour)
+		db := c.openWithDateHeaders(-10 * time.Minute)
+		defer func() { requireNoError(c.t, db.Close(c.t.Context())) }()
+		c.requireShortCallCommits(db)
+		c.operator.commitValues("a=2")
+		c.requireShortCallCommits(db)
 	})
 }
