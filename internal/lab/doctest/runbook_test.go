@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/nuvola-fleet/ledger/objectstore"
@@ -20,24 +21,32 @@ func runRunbook(t *testing.T, binaryDirectory string) {
 		name := filepath.Base(path)
 		t.Run("runbook-"+name, func(t *testing.T) {
 			t.Parallel()
-			var steps []step
-			if name == "upgrade.md" {
-				steps = []step{{command: fmt.Sprintf("export LEDGER_STORE=%q\n", "file://"+copyLegacyDatabase(t))}}
+			page := readRepositoryFile(t, "docs/runbook/"+name)
+			if name != "upgrade.md" {
+				runSteps(t, binaryDirectory, parseSteps(t, page))
+				return
 			}
-			runSteps(t, binaryDirectory, append(steps, parseSteps(t, readRepositoryFile(t, "docs/runbook/"+name))...))
+			format2Part, format1Part, isDivided := strings.Cut(page, "\n## From format 1\n")
+			if !isDivided {
+				t.Fatal("upgrade.md has no section on format 1")
+			}
+			for version, part := range map[string]string{"0.4": format2Part, "0.1": format1Part} {
+				selectStore := step{command: fmt.Sprintf("export LEDGER_STORE=%q\n", "file://"+copyReleasedDatabase(t, version))}
+				runSteps(t, binaryDirectory, append([]step{selectStore}, parseSteps(t, part)...))
+			}
 		})
 	}
 }
 
-// copyLegacyDatabase returns the directory of a database that the first release wrote.
-func copyLegacyDatabase(t *testing.T) string {
-	var fixture struct{ Objects map[string][]byte }
-	if err := json.Unmarshal([]byte(readRepositoryFile(t, "internal/lab/scenario/testdata/idempotency-v1.json")), &fixture); err != nil {
+// copyReleasedDatabase returns the directory of a database that the release with this version wrote.
+func copyReleasedDatabase(t *testing.T, version string) string {
+	var fixture struct{ Database map[string][]byte }
+	if err := json.Unmarshal([]byte(readRepositoryFile(t, "internal/lab/releases/testdata/"+version+".json")), &fixture); err != nil {
 		t.Fatal(err)
 	}
 	directory := t.TempDir()
 	store, err := filestore.OpenStore(directory)
-	for name, body := range fixture.Objects {
+	for name, body := range fixture.Database {
 		if err == nil {
 			_, err = store.PutObject(t.Context(), name, body, objectstore.NoETag)
 		}
