@@ -43,6 +43,17 @@ that left 2 status lookups per second.
 One pass in key order reads each changed node once. Timestamp order needs a pass per memory budget, because a node with random updates
 overlaps every interval: 56,855 GETs against 7,114 for 500,000 updates of a million records. Spilling to disk would fix that, but the library uses no disk.
 
+With the final design, `TestMeasure` in `internal/feed` gave these figures for a new instance and random updates in 10 partitions:
+
+| Updates | Among 500,000 records | Among 5,000,000 |
+| --- | --- | --- |
+| 100 | 26 GETs, 0.1 s | 26 GETs, 0.1 s |
+| 10,000 | 1,505 GETs, 0.5 s | 130 GETs, 0.6 s |
+| 200,000 | 3,368 GETs, 0.6 s | 25,700 GETs, 4.3 s |
+| 200,000 with `IsOrdered` | 12,776 GETs, 2.4 s | 82,471 GETs, 14 s |
+
+At 6,000 publishes per second in virtual time, 16 consumers of 136 partitions in peer mode had a lag of 261 / 587 ms at p50 / p99, for $2.65 per million commits.
+
 ## What each later change gained
 
 Virtual time, one run each.

@@ -14,6 +14,7 @@ one more merge checks uniqueness first: without DELETE, a duplicate that is foun
 | Name nodes by their uncompressed payload; 170 PUTs in flight instead of 128 | 69,000 | 29 s |
 | Sort a record with its manifest; stage from 4 goroutines | 78,000 | 30 s |
 
+From one goroutine, the final load does 67,000 records/s with 52 MiB of live heap, and from four 83,000 with 89 MiB.
 The heap seemed to grow to 2.7 GB at 10 million records. That was the memory store, which kept the spare capacity of each body.
 A load into a live database was not built: it needs either the transactions below, or trees that are attached behind feeds and snapshots.
 
@@ -41,5 +42,6 @@ Virtual time, standard profile, a unique index beside 20 updates/s, one run each
 Wrong guess, twice: that the index's heads were the limit. Equal times for very different layouts showed that the listing was. Coarse trees matter for their
 filters, without which each unique value fetches a leaf. 122 s of the last row compared intents; merging their sorted keys brought that to 15 s in a real-time run.
 
+In real time, the build takes 22 s and 10,600 PUTs for 300,000 records, and 86 s and 44,000 PUTs for a million.
 Inserts in random order cost more as the index grows: ten times the records take 17 times the PUTs. Writing sorted entries from a snapshot would be linear. It was not
 built, because a paused builder could then write the value of an erased record, and every path that deletes without index functions would have to stop it.

@@ -69,6 +69,7 @@ A head's clock no longer proves that it has all versions below it, so a standby'
 ## Figures
 
 [Task costs](../docs/benchmarks/task-costs.md#standby) has them: a lag p99 of about 2 s, with or without erasures. A promotion takes under 3 s, and 7 to 9 s during an erasure.
+With 8 million records on a busy machine and no erasures, the first copy took 43 s, the lag p99 was 2.2 s and the promotion took 1.8 s.
 Without erasures, at commit `81d4365a` and 120 publishes per second, the lag p99 was 1.6 s at 1.6 and at 20 million records, and the promotions took 2.9 and 2.7 s.
 In virtual time with 400,000 records, three seeds gave a `publish` p99 of 188-209 ms without a standby and 192 ms with one, for $3.03-3.15 and $3.23-3.29 per million commits.
 At 20 million records with erasures and a load average of 170, the primary was starved of CPU: the lag p99 was 5.4 s, and the promotion took 9.1 s.
