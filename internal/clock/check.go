@@ -49,7 +49,10 @@ func (c *Clock) PrepareCommitClock(ctx context.Context, names Names, readHeads f
 // PrepareReadClock selects the time of a new instance. It writes nothing.
 func (c *Clock) PrepareReadClock(ctx context.Context, names Names, readHeads func(context.Context) error) error {
 	if c.environment.Settings.Peers != nil {
-		c.fleet.waitForFirstEstimate(ctx)
+		c.waitForFirstEstimate(ctx, names)
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, selectionRequestTimeout)
+		defer cancel()
 	}
 	if c.readClocks().isDecided {
 		return nil

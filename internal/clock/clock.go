@@ -8,6 +8,7 @@
 package clock
 
 import (
+	"context"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -67,6 +68,7 @@ type clockReading struct {
 func NewClock(environment Environment) *Clock {
 	c := &Clock{environment: environment, getLocalTime: environment.Settings.GetWallTime, firstSearchDone: make(chan struct{})}
 	c.fleet.clock, c.fleet.updateRequested = c, make(chan struct{}, 1)
+	c.fleet.firstSelection, c.fleet.endFirstWait = context.WithCancel(context.Background())
 	environment.Settings.GetWallTime = func() time.Time {
 		reading := c.readClocks()
 		return reading.getTime(reading.source)

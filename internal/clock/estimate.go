@@ -15,6 +15,10 @@ type estimate struct {
 	transition transition
 }
 
+func newEstimate(origin timeBounds, local clockSample) *estimate {
+	return &estimate{origin: origin, wallOrigin: local.getWallOrigin(), selectedAt: local.uptime}
+}
+
 // transition is a change of the fleet's time, which the members notice at different instants.
 // Until the uptime endsAt, some of them may use any origin within origins. The zero value is no transition.
 type transition struct {

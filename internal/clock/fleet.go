@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/nuvola-fleet/ledger/internal/base/background"
-	"github.com/nuvola-fleet/ledger/internal/policy"
 )
 
 const (
@@ -24,8 +23,6 @@ const (
 	sampleIntervalPerMember = 10 * time.Millisecond
 	// sampleTimeout is how long a selection waits for a reference.
 	sampleTimeout = 1500 * time.Millisecond
-	// firstEstimateTimeout covers the time in which 3,000 members join at once, and their first samples.
-	firstEstimateTimeout = policy.Timeout(8 * time.Second)
 	// maxBurstSampleCount bounds the consecutive pings for a precise sample. The first one may include a handshake.
 	maxBurstSampleCount = 4
 	// holdoverTimeout is how long an instance that reaches no reference keeps the fleet's time.
@@ -39,8 +36,12 @@ type Fleet struct {
 	clock           *Clock
 	estimate        atomic.Pointer[estimate]
 	updateRequested chan struct{}
-	// isInUse is set by the first selection, or once the instance has stopped waiting for that.
-	isInUse atomic.Bool
+	isInUse         atomic.Bool
+	// isIsolated is set by each attempt at the first selection in which none of the other members is reachable.
+	isIsolated atomic.Bool
+	// firstSelection ends with the first selection.
+	firstSelection context.Context
+	endFirstWait   context.CancelFunc
 
 	mutex      sync.Mutex // Guards the fields below.
 	references []*reference
@@ -75,7 +76,12 @@ type Membership struct {
 	ReferenceIDs []uint64
 	SelfID       uint64
 	MemberCount  int
+	// HasSilentMembers means that members are unreachable, but may be running. It matters only until IsInUse.
+	HasSilentMembers bool
 }
+
+// IsInUse reports whether the instance has selected its time, or has stopped waiting for that.
+func (f *Fleet) IsInUse() bool { return f.isInUse.Load() }
 
 // GetUpdateRequests returns a channel that has a value when UpdateEstimate is due early.
 func (f *Fleet) GetUpdateRequests() <-chan struct{} { return f.updateRequested }
@@ -86,9 +92,19 @@ func (f *Fleet) GetMachineID() uint64 { return f.clock.getClockID() }
 // ReadClock returns the Reading for the reply to a request that arrived at receivedAt, a result of time.Now.
 func (f *Fleet) ReadClock(receivedAt time.Time) Reading {
 	handlingTime := time.Since(receivedAt)
-	reading := f.newReading(f.clock.sampleLocalClocks())
+	local, hasStoreTime := f.clock.sampleLocalClocks()
+	f.holdWallTime(local)
+	reading := f.newReading(local, hasStoreTime)
 	reading.HandlingTime = handlingTime.Microseconds()
 	return reading
+}
+
+// holdWallTime makes the wall time of local the estimate, if there is none. Other members may have
+// adopted that time, so only a selection may change it, and no step of the wall clock.
+func (f *Fleet) holdWallTime(local clockSample) {
+	if f.estimate.Load() == nil {
+		f.estimate.CompareAndSwap(nil, newEstimate(newExactBounds(local.getWallOrigin()), local))
+	}
 }
 
 func (f *Fleet) newReading(local clockSample, hasStoreTime bool) Reading {
@@ -162,12 +178,20 @@ func (f *Fleet) UpdateEstimate(membership Membership) (dueIDs []uint64, isComple
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	local, hasStoreTime := f.detectStepLocked()
+	if len(membership.ReferenceIDs) > 0 && membership.MemberCount > 1 {
+		f.holdWallTime(local)
+	}
 	own := vote{newExactBounds(local.getWallOrigin()), f.newReading(local, hasStoreTime)}
 	votes, pendingCount := f.collectVotesLocked(membership, own, local.uptime)
 	machineVotes := selectVotePerMachine(votes)
 	supportCount := len(selectVotesNear(machineVotes, selectOrigin(votes), 2*fleetTolerance))
 	interval := max(UpdateInterval, time.Duration(membership.MemberCount)*sampleIntervalPerMember)
-	if isComplete = pendingCount == 0 || 2*supportCount > len(machineVotes)+pendingCount; isComplete {
+	isComplete = pendingCount == 0 || 2*supportCount > len(machineVotes)+pendingCount
+	if isComplete && !f.isInUse.Load() && f.isIsolatedLocked(membership) {
+		isComplete = false
+		f.isIsolated.Store(true)
+	}
+	if isComplete {
 		f.publishEstimateLocked(local, hasStoreTime, votes, 2*interval+UpdateInterval)
 		f.endWaitLocked()
 	}
@@ -183,6 +207,11 @@ func (f *Fleet) UpdateEstimate(membership Membership) (dueIDs []uint64, isComple
 		}
 	}
 	return dueIDs, isComplete
+}
+
+// isIsolatedLocked reports whether other members may be running, of which none has replied.
+func (f *Fleet) isIsolatedLocked(membership Membership) bool {
+	return (len(f.references) > 0 || membership.HasSilentMembers) && !slices.ContainsFunc(f.references, func(r *reference) bool { return r.sampleCount > 0 })
 }
 
 // collectVotesLocked replaces the references, and returns at least one vote. pendingCount references may still add theirs.
@@ -220,7 +249,7 @@ func (f *Fleet) publishEstimateLocked(local clockSample, hasStoreTime bool, vote
 		}
 		return
 	}
-	next := &estimate{origin: selectOrigin(votes), wallOrigin: local.getWallOrigin(), selectedAt: local.uptime}
+	next := newEstimate(selectOrigin(votes), local)
 	next.isConfirmed = hasSeveralMachines(selectVotesNear(votes, next.origin, clockTolerance))
 	usedTime := previous.correctWallTime(local, hasStoreTime)
 	usedOrigin := newExactBounds(usedTime.Add(-local.uptime))
@@ -278,28 +307,14 @@ func (f *Fleet) beginWaitLocked(deadline time.Duration) {
 }
 
 func (f *Fleet) endWaitLocked() {
-	if f.isInUse.Store(true); f.selected != nil {
+	f.isInUse.Store(true)
+	if f.endFirstWait(); f.selected != nil {
 		close(f.selected)
 		f.selected, f.selectionDeadline = nil, 0
 	}
 }
 
-// waitForFirstEstimate returns once a new member has measured the references, or after a timeout that leaves half of the time of ctx.
-func (f *Fleet) waitForFirstEstimate(ctx context.Context) {
-	timeout := firstEstimateTimeout.GetDuration(f.clock.environment.GetRoundTrip())
-	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
-		timeout = min(timeout, time.Until(deadline)/2)
-	}
-	f.mutex.Lock()
-	if !f.isInUse.Load() {
-		f.beginWaitLocked(f.clock.environment.GetUptime() + timeout)
-	}
-	f.mutex.Unlock()
-	_ = f.waitForSelection(ctx) // The instance works with its own clock too.
-	f.isInUse.Store(true)
-}
-
-// waitForSelection returns at once, except in a new member and after a step of the wall clock.
+// waitForSelection returns at once, except after a step of the wall clock.
 func (f *Fleet) waitForSelection(ctx context.Context) error {
 	f.mutex.Lock()
 	local, _ := f.detectStepLocked()

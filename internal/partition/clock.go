@@ -30,9 +30,6 @@ type observedClocks struct {
 	selected atomic.Pointer[chan struct{}]
 }
 
-// clockSelectionTimeout bounds the store requests of a member's selection. Its wait for the other members is shorter.
-const clockSelectionTimeout = time.Minute
-
 // RunClockSelection calls selectClock. A member has to join first, so it does that in the background, and whatever takes a time calls WaitForClock.
 func (m *Manager) RunClockSelection(ctx context.Context, selectClock func(context.Context)) {
 	if m.Peers == nil {
@@ -44,8 +41,6 @@ func (m *Manager) RunClockSelection(ctx context.Context, selectClock func(contex
 	m.Tasks.StartGoroutine(func(ctx context.Context) {
 		defer close(selected)
 		defer m.observed.selected.Store(nil)
-		ctx, cancel := context.WithTimeout(ctx, clockSelectionTimeout)
-		defer cancel()
 		selectClock(ctx)
 	})
 }

@@ -63,7 +63,16 @@ var clockMutations = []Mutation{
 		{"internal/clock/order.go", `c.maxOffsetVersion.RaiseValue(version)`, `_ = version`},
 	}},
 	{"member-commits-before-measuring", scenarios, "TestNewMemberUsesFleetTimeForItsFirstCommit", []Edit{
-		{"internal/clock/check.go", `c.fleet.waitForFirstEstimate(ctx)`, ``},
+		{"internal/clock/check.go", `c.waitForFirstEstimate(ctx, names)`, ``},
+	}},
+	{"isolated-member-follows-clock-step", scenarios, "TestClockStepOfIsolatedMemberShiftsNoTimestamp", []Edit{
+		{"internal/clock/fleet.go", `if f.estimate.Load() == nil {`, `if false {`},
+	}},
+	{"new-member-stops-at-first-timeout", scenarios, "TestNewMemberUsesFleetTimeAfterInterruption", []Edit{
+		{"internal/clock/fleet.go", `if isComplete && !f.isInUse.Load() &&`, `if false &&`},
+	}},
+	{"new-member-counts-store-outage", scenarios, "TestNewMemberUsesFleetTimeAfterInterruption", []Edit{
+		{"internal/clock/first_estimate.go", `_, _ = c.loadClockVotes(ctx, names)`, `_ = ctx`},
 	}},
 	{"member-takes-time-during-selection", scenarios, "TestNewMemberTakesNoTimeBeforeMeasuring", []Edit{
 		{"internal/partition/clock.go", `m.observed.selected.Store(&selected)`, ``},

@@ -48,7 +48,10 @@ func (f *clockedFleet) addMember(clockID uint64, offsets clockOffsets) *clockedI
 
 // openMember opens a member on the machine whose wall clock is clockID.
 func (f *clockedFleet) openMember(clockID uint64, offsets clockOffsets) *clockedInstance {
-	node := f.network.AddNode()
+	return f.openMemberAt(f.network.AddNode(), clockID, offsets)
+}
+
+func (f *clockedFleet) openMemberAt(node *memnet.Node, clockID uint64, offsets clockOffsets) *clockedInstance {
 	offsets.store, offsets.uncertainty = offsets.store+time.Second, 2*time.Second
 	m := f.openClockedInstance(clockID, offsets, func(settings *config.Config) { settings.Peers = node })
 	f.members = append(f.members, m)
@@ -234,4 +237,96 @@ func TestMemberWithoutPeersKeepsFleetTime(t *testing.T) {
 			f.requireExactCommit(survivor)
 		}
 	})
+}
+
+// Each of two members has no estimate of the other's clock, because its calls to the other have timed out.
+func TestClockStepOfIsolatedMemberShiftsNoTimestamp(t *testing.T) {
+	for name, steppedIndex := range map[string]int{"first member": 0, "second member": 1} {
+		t.Run(name, func(t *testing.T) {
+			runWithClockedFleet(t, func(f *clockedFleet, offset time.Duration) {
+				nodes := []*memnet.Node{f.network.AddNode(), f.network.AddNode()}
+				nodes[steppedIndex].SetCut(false, true)
+				for index, node := range nodes {
+					f.openMemberAt(node, uint64(1+index), clockOffsets{}).GetTimestamp()
+				}
+				time.Sleep(joinTime)
+				f.members[steppedIndex].stepWallClock(offset)
+				for _, m := range f.members {
+					if lead := time.Until(m.GetTimestamp().GetTime()); lead.Abs() > 5*time.Millisecond {
+						f.t.Errorf("offsets=%+v: GetTimestamp is %v ahead of the real time, expected 0", *m.offsets.Load(), lead)
+					}
+				}
+				f.requireOrderFor(time.Second)
+			})
+		})
+	}
+}
+
+func TestNewMemberUsesFleetTimeAfterInterruption(t *testing.T) {
+	suspendStore := func(joiner *clockedInstance) *scenario.Rule {
+		return joiner.SuspendRequests(func(scenario.Request) bool { return true })
+	}
+	for name, interrupt := range map[string]func(*clockedInstance, *memnet.Node){
+		"peer outage beyond the first ping timeout": func(_ *clockedInstance, node *memnet.Node) {
+			node.SetPaused(true)
+			time.Sleep(1900 * time.Millisecond)
+			node.SetPaused(false)
+		},
+		"store outage": func(joiner *clockedInstance, _ *memnet.Node) {
+			defer suspendStore(joiner).ReleaseRequests()
+			time.Sleep(20 * time.Second)
+		},
+		"pause before joining": func(joiner *clockedInstance, node *memnet.Node) {
+			node.SetPaused(true)
+			defer node.SetPaused(false)
+			defer suspendStore(joiner).ReleaseRequests()
+			time.Sleep(3 * time.Minute)
+		},
+		"pause after joining": func(joiner *clockedInstance, node *memnet.Node) {
+			node.SetPaused(true)
+			defer node.SetPaused(false)
+			time.Sleep(900 * time.Millisecond)
+			defer suspendStore(joiner).ReleaseRequests()
+			time.Sleep(20 * time.Second)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runWithClockedFleet(t, func(f *clockedFleet, offset time.Duration) {
+				f.requireExactCommit(f.addMachines(0, 0))
+				node := f.network.AddNode()
+				joiner := f.openMemberAt(node, 3, clockOffsets{wall: offset})
+				leads := make(chan time.Duration)
+				go func() { leads <- time.Until(joiner.GetTimestamp().GetTime()) }()
+				interrupt(joiner, node)
+				if lead := <-leads; lead.Abs() > 5*time.Millisecond {
+					f.t.Fatalf("GetTimestamp is %v ahead of the real time, expected 0", lead)
+				}
+				f.requireOrderFor(time.Second)
+			})
+		})
+	}
+}
+
+func TestNewMemberWaitsOnlyForMembersThatMayBeRunning(t *testing.T) {
+	for name, c := range map[string]struct {
+		fail    func(*memnet.Node)
+		maxWait time.Duration
+	}{
+		"connection refused": {(*memnet.Node).KillNode, time.Second},
+		"no reply":           {func(node *memnet.Node) { node.SetCut(true, true) }, 4 * time.Second},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runScenario(t, threePartitions, func(cluster *cluster) {
+				f := &clockedFleet{cluster: cluster, network: memnet.NewNetwork(1, memnet.Conditions{})}
+				node := f.network.AddNode()
+				f.openMemberAt(node, 1, clockOffsets{}).GetTimestamp()
+				c.fail(node)
+				startedAt := time.Now()
+				f.addMember(2, clockOffsets{})
+				if elapsed := time.Since(startedAt); elapsed > c.maxWait {
+					t.Errorf("OpenDatabase and GetTimestamp took %v, expected at most %v", elapsed, c.maxWait)
+				}
+			})
+		})
+	}
 }

@@ -66,6 +66,11 @@ func (m *pingMonitor) checkPeer(ctx context.Context, p *peer, requested chan str
 	}
 }
 
+// hasProbablyExited reports whether p is leaving, or has refused the connection without ever having replied.
+func (p *peer) hasProbablyExited() bool {
+	return p.flags&flagLeaving != 0 || !p.unreachableAt.IsZero() && p.repliedAt.IsZero() && !p.hasTimedOut
+}
+
 // planPing returns the time until the next ping of p, or ends its check.
 func (m *pingMonitor) planPing(p *peer, backoff time.Duration) (delay time.Duration, isFinished bool) {
 	m.table.mutex.Lock()
@@ -77,8 +82,8 @@ func (m *pingMonitor) planPing(p *peer, backoff time.Duration) (delay time.Durat
 		return 0, true
 	case p.isPingRequested:
 		return 0, false
-	case p.flags&flagLeaving != 0 || !p.unreachableAt.IsZero() && p.repliedAt.IsZero() && !p.hasTimedOut:
-		// It has probably exited. After a restart of the fleet, that is half of the roster.
+	case p.hasProbablyExited():
+		// After a restart of the fleet, that is half of the roster.
 		return m.Settings.AddJitter(2 * policy.MaxPingBackoff), false
 	case p.unreachableAt.IsZero():
 		// It announces its recovery. In case that is lost, it gets a few pings per second from the whole fleet.

@@ -44,14 +44,31 @@ func (s clockSampler) updateEstimate(current *view) time.Duration {
 	} else if !m.hasFailedToJoin.Load() {
 		return clock.UpdateInterval / 4
 	}
+	var silentIDs []uint64
+	if len(membership.ReferenceIDs) == 1 && !s.fleet.IsInUse() {
+		silentIDs = m.table.listSilentMembers(current)
+	}
+	membership.HasSilentMembers = len(silentIDs) > 0
 	dueIDs, isComplete := s.fleet.UpdateEstimate(membership)
-	for _, id := range dueIDs {
+	for _, id := range append(dueIDs, silentIDs...) {
 		m.pings.CheckMember(MemberID(id))
 	}
 	if !isComplete {
 		return policy.MinPingTimeout // A reference that fails is replaced.
 	}
 	return clock.UpdateInterval
+}
+
+// listSilentMembers returns at most clock.ReferenceCount members of current that are unreachable, but may be running.
+func (t *peerTable) listSilentMembers(current *view) (ids []uint64) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for _, id := range current.ids {
+		if p := t.peers[id]; p != nil && !p.unreachableAt.IsZero() && !p.hasProbablyExited() && len(ids) < clock.ReferenceCount {
+			ids = append(ids, uint64(id))
+		}
+	}
+	return ids
 }
 
 // selectClockReferences returns the reachable members with the lowest IDs. It prefers
