@@ -25,6 +25,7 @@ var (
 	// stopped the call. It is safe to repeat.
 	ErrRetryable = failure.ErrRetryable
 	// ErrReadOnly is the ErrRetryable of a write to a database that admin.SetReadOnly has made read-only.
+	// A standby returns it too, but that error is no ErrRetryable.
 	ErrReadOnly = failure.ErrReadOnly
 	// ErrConcurrentWrite means that a removal of several batches is complete, but some of its keys were written
 	// again between its cutoff and their batch. Those later values stay. Only a job with a new ID removes them.

@@ -111,6 +111,10 @@ func runOnReplica(ctx context.Context, db *ledger.DB, name string, run func(cont
 	return e.RunUnboundedOperation(ctx, name, func(ctx context.Context) error { return run(ctx, replica) })
 }
 
+// ErrOtherStandbyPromoted is the ErrInvalidArgument of [PromoteStandby] once the promotion of another standby
+// has stopped the same primary. If that promotion will never finish, [SetReadOnly] with false releases the primary.
+var ErrOtherStandbyPromoted = standby.ErrOtherSuccessor
+
 // PromoteOptions configure [PromoteStandby]. Exactly one field must be set.
 type PromoteOptions struct {
 	// Primary is made read-only, and the standby then gets all its commits.
@@ -122,7 +126,7 @@ type PromoteOptions struct {
 
 // PromoteStandby turns the standby db into an ordinary database. No replicator can add a version afterwards. Idempotency keys, job IDs and
 // feed cursors of the primary keep working. Every instance, db included, must open the database again. After an error, call it again.
-// With Primary, it returns ledger.ErrInvalidArgument once a forced promotion has begun.
+// With Primary, it returns ledger.ErrInvalidArgument once a forced promotion has begun, and [ErrOtherStandbyPromoted] for a second standby.
 func PromoteStandby(ctx context.Context, db *ledger.DB, options PromoteOptions) (StandbyStatus, error) {
 	if (options.Primary != nil) == options.Force {
 		return StandbyStatus{}, fmt.Errorf("%w: a promotion needs either Primary or Force", ledger.ErrInvalidArgument)

@@ -175,8 +175,8 @@ func TestPromotedDatabaseHasSettingsOfItsPrimary(t *testing.T) {
 		primary := database.OpenInstance().DB
 		mustPutValue(t, primary, "key", []byte("kept"))
 		startReplicator(t, standby.GetStore(), primary)
-		if err := admin.SetMaxClockOffset(ctx, waitUntilCurrent(t, standby.GetStore()), 2*time.Second); !errors.Is(err, ledger.ErrReadOnly) {
-			t.Errorf("SetMaxClockOffset on the standby: err=%v, expected ErrReadOnly", err)
+		if err := admin.SetMaxClockOffset(ctx, waitUntilCurrent(t, standby.GetStore()), 2*time.Second); !errors.Is(err, ledger.ErrReadOnly) || errors.Is(err, ledger.ErrRetryable) {
+			t.Errorf("SetMaxClockOffset on the standby: err=%v, expected ErrReadOnly without ErrRetryable", err)
 		}
 		mustSucceed(t, primary.DeclareRetention("key", ledger.Retention{MaxAge: 24 * time.Hour}))
 		mustSucceed(t, admin.SetMaxClockOffset(ctx, primary, time.Second))

@@ -117,7 +117,7 @@ After an error, run the command again.`,
 				case isForced || status.IsLossless:
 					err = promote(nil)
 				default:
-					if err = runWithPrimary(command, status.PrimaryLocation, promote); err != nil {
+					if err = runWithPrimary(command, status.PrimaryLocation, promote); err != nil && !errors.Is(err, admin.ErrOtherStandbyPromoted) {
 						err = fmt.Errorf("%w; run the command again, or add --force if the primary is lost", err)
 					}
 				}

@@ -107,7 +107,7 @@ func (n Names) GetRegistryName() string { return n.prefix + "retention/registry"
 // GetLoadPrefix returns the prefix of the claims and results with which the processes of a restore share their work.
 func (n Names) GetLoadPrefix() string { return n.prefix + "load/" }
 
-// GetStandbyPrefix returns the prefix of the checkpoint and the staged pass of a standby.
+// GetStandbyPrefix returns the prefix of the objects of replication, in a standby and in its primary.
 func (n Names) GetStandbyPrefix() string { return n.prefix + "standby/" }
 
 // GetOriginName returns the name of the object that says from which database this one was restored.

@@ -7,6 +7,7 @@
 //   - A checkpoint is published only when all heads have its versions and history floors. Readers see no later version.
 //   - Each pass has the unfinished purges of its predecessor.
 //   - A promotion seals the last staged pass and finishes it, with its purges. A paused process can then only repeat what has been applied.
+//   - A planned promotion seals only the standby that the primary stores as the successor for the version of its read-only fence.
 //
 // None of them depends on a clock, or on which process is active.
 package standby
@@ -365,6 +366,9 @@ func (r *Replica) sealPass(ctx context.Context, primary *Primary) error {
 			return err
 		} else if fence == 0 {
 			return errPrimaryChanged
+		}
+		if err := primary.claimSuccession(ctx, r.getNames().ID, fence); err != nil {
+			return err
 		}
 		if err = r.applyPass(ctx); err == nil {
 			err = r.runPass(ctx, primary.Engine)

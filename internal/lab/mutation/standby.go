@@ -14,6 +14,9 @@ var standbyMutations = []Mutation{
 	{"planned-promotion-leaves-primary-writable", "admin", "TestStandbyServesWholeTransactionsBesideKilledReplicators", []Edit{
 		{"admin/standby.go", `options.Primary, true)`, `options.Primary, false)`},
 	}},
+	{"second-standby-is-promoted", "admin", "TestPrimaryHasOneSuccessor", []Edit{
+		{"internal/jobs/standby/successor.go", `stored[0].fenceVersion >= fenceVersion {`, `stored[0].fenceVersion > fenceVersion {`},
+	}},
 	{"standby-ignores-purges", "admin", "TestStandbyHasVersionsAndRemovalsOfItsPrimary", []Edit{
 		{"internal/format/head/purge_clocks.go", `PurgeClock{id, h.Clock}`, `PurgeClock{id, 0}`},
 	}},

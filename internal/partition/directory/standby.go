@@ -24,9 +24,18 @@ const (
 
 // Errors of an instance that has opened a standby.
 var (
-	ErrStandby  = fmt.Errorf(`%w: it is a standby, which has no transactions, waits or feeds; run "ledger promote", and open it again`, failure.ErrReadOnly)
+	ErrStandby  = error(standbyError{})
 	ErrPromoted = fmt.Errorf("%w: the standby has been promoted; open the database again", failure.ErrClosed)
 )
+
+// standbyError is a failure.ErrReadOnly, but no failure.ErrRetryable: its instance never accepts the call.
+type standbyError struct{}
+
+func (standbyError) Is(target error) bool { return target == failure.ErrReadOnly }
+
+func (standbyError) Error() string {
+	return `the database is read-only: it is a standby, which has no writes, waits or feeds; use its primary, or run "ledger promote" and open it again`
+}
 
 // Checkpoint is the state that a standby serves.
 type Checkpoint struct {
