@@ -32,12 +32,7 @@ At `10a14f6d`, `TestSimulation` ran seeds 900000 to 900699 and 910000 to 915999,
 ### Seed 910105, with peers: timestamp order
 
 A commit sorts 45 minutes before one that was acknowledged before it began. Six replays gave the same history.
-
-The fleet has two members, and the store reports no time. The first member's wall clock steps several times within a second, by up to an hour, while its peer link is cut repeatedly.
-At 2.47 s it commits with its own wrong time, and the second member then commits to another head with the right time.
-
-[The guarantees](../docs/guarantees.md) assume that most reference machines have correct clocks, which one of two is not. But they also say that one of two machines follows the other, and the simulation expects order here.
-It is not known which branch of `clock.estimate` accepted the step, or whether a larger fleet can reach it.
+It is fixed: [the member had no estimate of the fleet's time](bug-unmeasured-member-uses-own-clock.md) when its clock stepped.
 
 ### Seed 912265: progress
 
