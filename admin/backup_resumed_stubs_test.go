@@ -30,7 +30,7 @@ func TestResumedOvertakenBackupHasUnloggedErasure(t *testing.T) {
 			interruptBackup("parts/")
 			mustSucceed(t, db.EraseKey(t.Context(), "other", jobtest.WithNewID()))
 			interruptBackup(rejectedPrefix)
-			mustSucceed(t, removal.NewRemover(engine.UnwrapHandle(db)).TrimVersions(t.Context(), purge)) // The second release erases in this way.
+			mustSucceed(t, removal.NewRemover(engine.UnwrapHandle(db)).TrimVersions(t.Context(), purge)) // Version 0.2 erases in this way.
 			backUpDatabase(t, db, backup, true)
 			restored := restoreBackup(t, memstore.NewStore(), backup, restoreOptions)
 			if strings.Contains(exportDatabase(t, restored, admin.ExportOptions{History: true}), "leaked") {

@@ -62,7 +62,7 @@ func TestBackupHasCommitThatPrecedesDelayedPassStart(t *testing.T) {
 	})
 }
 
-// The second release may write the next pass, and would not replace a truncated history.
+// Version 0.2 may write the next pass, and would not replace a truncated history.
 func TestBackupNeedsNoLaterPassToReplaceTruncatedHistory(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const versionCount = 1000

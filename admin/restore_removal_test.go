@@ -230,7 +230,7 @@ func TestErasureAfterRestoreWithoutHistoryLeavesNoIndexKey(t *testing.T) {
 			mustSucceed(t, putAccount(ctx, db, ada, email))
 			chain.addExport(t, db)
 		}
-		// From this input, an import builds what the third release has built from the chain.
+		// From this input, an import builds what version 0.3 has built from the chain.
 		header, _, records := splitExport(exportDatabase(t, db, admin.ExportOptions{}))
 		_, entries, _ := splitExport(chain.files[1])
 		if len(entries) != 2 {
@@ -274,7 +274,7 @@ func TestBackupPassesOnErasureThatIsNotLogged(t *testing.T) {
 		}
 		backUpDatabase(t, db, backup, true)
 		report := chain.addExport(t, db)
-		// The second release runs the purge, and has no erasure log.
+		// Version 0.2 runs the purge, and has no erasure log.
 		mustSucceed(t, removal.NewRemover(engine.UnwrapHandle(db)).TrimVersions(t.Context(), removal.NewStubPurge(uint64(report.Timestamp), keys...)))
 		backUpDatabase(t, db, backup, true)
 		chain.addExport(t, db)

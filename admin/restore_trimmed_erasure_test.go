@@ -26,7 +26,7 @@ func TestBackupPassesOnUnloggedErasureWhoseStubWasTrimmed(t *testing.T) {
 		mustPutValue(t, db, "password", []byte("leaked"))
 		mustPutValue(t, db, "password", []byte("rotated"))
 		purge := removal.NewStubPurge(uint64(chain.addExport(t, db).Timestamp), keyrange.UserNamespace+"password")
-		mustSucceed(t, removal.NewRemover(engine.UnwrapHandle(db)).TrimVersions(t.Context(), purge)) // The second release erases in this way.
+		mustSucceed(t, removal.NewRemover(engine.UnwrapHandle(db)).TrimVersions(t.Context(), purge)) // Version 0.2 erases in this way.
 		time.Sleep(2 * time.Hour)
 		chain.addExport(t, db)
 		if _, restored := importIntoNewStore(t, chain.files...); strings.Contains(exportDatabase(t, restored, admin.ExportOptions{History: true}), "leaked") {

@@ -73,7 +73,7 @@ func TestTenantRestoreInRestoredDatabaseOmitsNoIndexEntry(t *testing.T) {
 
 				thirdReleaseFiles := []string{chain.files[0], chain.files[1], convertToThirdRelease(chain.files[2])}
 				_, restored := importIntoNewStore(t, thirdReleaseFiles...)
-				// The third release's own restore drops the same entries, but adds no floor with a full fingerprint.
+				// Version 0.3's own restore drops the same entries, but adds no floor with a full fingerprint.
 				hasFullFingerprint := func(line string) bool { return strings.Contains(line, `"offset":18446744073709551615`) }
 				export := exportDatabase(t, restored, admin.ExportOptions{History: true})
 				lines := slices.DeleteFunc(slices.Collect(strings.Lines(export)), hasFullFingerprint)
@@ -95,7 +95,7 @@ func TestTenantRestoreInRestoredDatabaseOmitsNoIndexEntry(t *testing.T) {
 				}
 				requireExactRestore(db, table.RestoreOptions{})
 
-				// An export of the second release has no database ID, and earlier releases store no origin for it.
+				// An export of version 0.2 has no database ID, and earlier releases store no origin for it.
 				exportWithoutID := regexp.MustCompile(`,"database_id":"\w+"`).ReplaceAllString(strings.Join(lines, ""), "")
 				for _, storesOrigin := range []bool{true, false} {
 					store, clockOffset := memstore.NewStore(), time.Duration(0)

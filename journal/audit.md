@@ -142,5 +142,5 @@ Reading the cuts, listings and store adapters showed no further fault. The rest:
 | An insert does not detect a changed index function | Kept. Functions cannot be compared, and a new record has no earlier result |
 | Three tests of unlocked reads got a clock lead of one minute | As strict: each still catches its mutation |
 
-The programs in the first release's docs, `examples/fleetapi` with its tests, its `Example` functions and its scripts of the data commands ran against
+The programs in version 0.1's docs, `examples/fleetapi` with its tests, its `Example` functions and its scripts of the data commands ran against
 the corrected library. Two differ, both as the changelog says: `ExampleImportRecords` needs `Overwrite`, and an import of equal values adds no version.

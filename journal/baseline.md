@@ -6,13 +6,13 @@ middleware stack.
 
 ## The corrected version
 
-`corrected` is commit `ea88b77`. It has the fixes of the wrong answers that were known in the first release, `6b456aa`, and precedes
-the speed work that followed. Later figures of store-only mode are compared with it, because the first release saved time by those faults.
+`corrected` is commit `ea88b77`. It has the fixes of the wrong answers that were known in version 0.1, `6b456aa`, and precedes
+the speed work that followed. Later figures of store-only mode are compared with it, because version 0.1 saved time by those faults.
 Commits `2ffe668`, `295e254` and `64df7c0` add later fixes. They change only refused reads and failed calls with an idempotency key.
 
-## The corrected second release
+## The corrected version 0.2
 
-Commit `6a0a89f` has the fixes of the wrong answers and the data loss that were known in the second release, `ab1da0b`. It precedes
+Commit `6a0a89f` has the fixes of the wrong answers and the data loss that were known in version 0.2, `ab1da0b`. It precedes
 placement by load, read replicas and the layout rule, and is the start of the speed comparisons for those. It already has the first
 fix of the split through an org's idempotency records, and a bounded peer server. The last leaks of erased values were fixed after it.
 
@@ -75,7 +75,7 @@ Each row is one run with `--load-factor`, for 30 s (40 s at 0.05), without viola
 | 0.25 | 148 | 191 | 796 | 2,314 | $30.84 | 377 |
 
 It holds all three `publish` latency targets at 0.05 and the p99 at 0.1. It misses the bill and the `lookup` target at every
-tested load. Commit `9f4e544` held every target at 1.4 ([first-release-runs.md](first-release-runs.md#highest-load)).
+tested load. Commit `9f4e544` held every target at 1.4 ([version-0.1-runs.md](version-0.1-runs.md#highest-load)).
 
 ## What the comparison does not isolate
 

@@ -30,5 +30,5 @@ An independent model-run test of that fix found that a read of one key still pre
 Such a read now takes the newest version of the key's history. `TestReadPrefersLaterVersionToIntentOfAppend` failed before.
 
 **Damage that `verify` cannot find.** An independent model-run test of the runbook saw no fault after fa7faaa had added 3 to an appended 5. On real processes, it depends on the resolver.
-If fa7faaa resolves the append, the value is 5, and `verify` reports the add, insert or put. If this release does, or none has, the value is 3 and `verify` reports none of them.
+If fa7faaa resolves the append, the value is 5, and `verify` reports the add, insert or put. If version 0.4 does, or none has, the value is 3 and `verify` reports none of them.
 The histories of the three are equal, because a version has only the result of its write, and the put is valid. The runbook now says so.

@@ -2,8 +2,8 @@
 
 **Found by** an independent model-run test of backups.
 
-**Symptom.** A backup was taken while the upgrade of format 1 was pending. A commit of the first release, which had been cut off meanwhile, was acknowledged later.
-No increment ever had it. With one head ten minutes ahead, the increments also lacked the commits of this release. Cursors, feeds and `AsOf` had the same gap.
+**Symptom.** A backup was taken while the upgrade of format 1 was pending. A commit of version 0.1, which had been cut off meanwhile, was acknowledged later.
+No increment ever had it. With one head ten minutes ahead, the increments also lacked the commits of version 0.4. Cursors, feeds and `AsOf` had the same gap.
 
 **Cause.** While the upgrade is pending, no PUT may advance the clock of a head. A reader instead took five quiet seconds for proof that nothing would commit
 below its timestamp. Only a stored clock proves that.

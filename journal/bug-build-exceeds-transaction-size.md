@@ -3,7 +3,7 @@
 **Found by** an independent model-run test of the operator's tools.
 
 **Symptom.** `BuildIndex` of a small index returned "the transaction writes more than 16777216 bytes" for 140 valid records, whose titles of
-740 bytes had an index of their prefixes. The third release has this bug too.
+740 bytes had an index of their prefixes. Version 0.3 has this bug too.
 
 **Cause.** `writeEntries` sized a batch by its new entries, but also rewrites the whole manifest of each record. `indexBatch` halved a batch only after that check.
 

@@ -31,7 +31,7 @@ Wrong guesses in the design:
 The result is ordered with all commits. It is not always the set of commits that had flipped at the instant: one that was in progress can flip later below
 the timestamp. Excluding that would make all later commits wait for it.
 
-The first version [failed beside the previous release](bug-mixed-fleet-snapshot.md). The same test found that `ledger verify` missed a damaged oracle,
+The first version [failed beside version 0.3](bug-mixed-fleet-snapshot.md). The same test found that `ledger verify` missed a damaged oracle,
 which stops commits. It now checks that object and `DB/clock-lags` (`TestVerifyNamesDamagedOracleAndClockLags`).
 
 ## `AsOf` and ordered feeds

@@ -16,7 +16,7 @@ The 62 listings were retryable refusals for overload, of 17,939.
 unrelated key beside an intent of 16 MB received 493 MB. One reply is bounded, by the largest intent plus 1 MiB of intents. Above 24 MiB the caller already used the store, so no single call failed.
 
 **Fix.** The reply to a clock advance or a fence has no view if that has over 256 KiB of large intents, or is a complete head with over 1 MiB of entries.
-The caller loads the head, with a GET that its reads share, and checks that it satisfies the request. A caller of the previous release takes the short reply for a lost one, and uses the store.
+The caller loads the head, with a GET that its reads share, and checks that it satisfies the request. A caller of version 0.3 takes the short reply for a lost one, and uses the store.
 
 **Not changed.** The replies to an owner's barriers were already bounded. Those to a stored barrier still have all intents. No run showed a failure from that, but none isolated it.
 

@@ -56,7 +56,7 @@ has no owner. Each participant performs every step, including the passes over it
 | 200 instances whose clocks differ by up to 1.8 s | 0.3 s, 14 s | 6.6 s |
 
 Those ran in virtual time at 50 ms per request, and no call failed. The reproduction with 60 processes had no failure in 2,061 snapshots.
-30 reader processes checked 3,427 snapshots of a counter that three writers passed among partitions, of which none, one or all ran the previous release. None was wrong.
+30 reader processes checked 3,427 snapshots of a counter that three writers passed among partitions, of which none, one or all ran version 0.3. None was wrong.
 
 ## Groups of slow readers
 

@@ -2,7 +2,7 @@
 
 **Found by** an independent model-run test, as a lead from [the same fault in exports](bug-damaged-lineage-stops-backups.md).
 
-**How it showed.** After one bit of a restored database's `origin` changed, the second erasure of a record returned `ErrCorrupt` and kept its history. The restore of a tenant with a record of the first release and a sparse or multivalued index got the same error.
+**How it showed.** After one bit of a restored database's `origin` changed, the second erasure of a record returned `ErrCorrupt` and kept its history. The restore of a tenant with a record of version 0.1 and a sparse or multivalued index got the same error.
 
 **Cause.** `FindRestoreTimestamp` returned every error. Its callers only ask whether a time may precede the database's restore.
 

@@ -54,5 +54,5 @@ Each refused call deletes at least one batch. Stopping only at a value that the 
 
 A restore by fa7faaa selects its changes, the deletion then commits, and the restore writes afterwards. Both succeed, and only the selected records exist. `TestDeletionKeepsRecordsOfRunningUnclaimedRestore` is an expected failure.
 
-**No fix exists in this release.** That restore fixes the timestamp of its comparison before it stores anything that names it, so the deletion cannot see it. It never compares again: a conflict only repeats the same writes.
+**No fix exists in version 0.4.** That restore fixes the timestamp of its comparison before it stores anything that names it, so the deletion cannot see it. It never compares again: a conflict only repeats the same writes.
 Even a deletion in one transaction can fall into that interval. Only a history floor would stop the restore, and `DeleteParent` must keep the history.

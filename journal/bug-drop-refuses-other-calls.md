@@ -1,6 +1,6 @@
 # The drop of a grouped table failed calls that needed none of its data
 
-**Found by** independent model-run tests of a rolling upgrade and of drops. The third release (fa7faaa) has the first three faults too, so they are no regression.
+**Found by** independent model-run tests of a rolling upgrade and of drops. Version 0.3 (fa7faaa) has the first three faults too, so they are no regression.
 
 | Symptom | Cause | Fix |
 | --- | --- | --- |

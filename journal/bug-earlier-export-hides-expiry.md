@@ -3,7 +3,7 @@
 A model-run fuzzer of backups with mixed releases gave the lead: three listings were answered in a copy, and refused in its source.
 
 **How it shows.** An append is overwritten, and later ones expire. fa7faaa then takes the full export or first backup, without history. In the copy, a listing after the overwritten
-append skips the expired ones instead of returning `ErrHistoryUnavailable`. Increments of this release do not change that. No value is lost.
+append skips the expired ones instead of returning `ErrHistoryUnavailable`. Increments of version 0.4 do not change that. No value is lost.
 
 **Cause.** This is the remainder of [an earlier bug](bug-restore-hides-expiry.md). That export has no line for the expiry, and an increment has only later ones.
 
@@ -13,7 +13,7 @@ and answered in the second. The full export of fa7faaa has only values, so both 
 **Considered, and not built.**
 - Refusing after every rewritten append of a copy. All events of an imported log look rewritten, so it could never be paged again. A header does not name its release, so that would hit complete exports too.
 - Repeating older expiries in increments. Each would read the history of every partition with an expiry. As records, they would delete keys again in `import --overwrite`.
-  As the lines of a full export, fa7faaa would take them for replaced keys. Neither helps a chain without an increment of this release.
+  As the lines of a full export, fa7faaa would take them for replaced keys. Neither helps a chain without an increment of version 0.4.
 
 **Test.** `TestCopyFromThirdReleaseExportReportsExpiry` is an expected failure.
 

@@ -33,7 +33,7 @@ Beyond four, the deletion steps of an instance now share the leaves of four. `Te
 A step still reads at least three leaves and the nodes above them, about as a flush of that head does. Letting steps wait instead was rejected, because each holds the claim that its head's flushes need.
 The last row took 989 steps instead of 404, and 245 s instead of 248 on a busy machine.
 
-**Records of the first release.** For records without manifests, as the first release wrote them, a deletion keeps the tenant's entry keys from one scan of each index.
+**Records of version 0.1.** For records without manifests, as version 0.1 wrote them, a deletion keeps the tenant's entry keys from one scan of each index.
 The [fix for restores](bug-restore-parent-memory.md) limits those to 64 MiB for each index (`TestEntryScanFindsEveryEntryInBoundedMemory`).
 
 **Cost.** An erasure that fills the steps of more than 16 heads takes proportionally longer.

@@ -10,7 +10,7 @@
 Predicting nothing while a quarter of the recent adds had failed (15428394) left 9,165, and passed the finder's script. A second independent test then had 192 adders of which 8% failed,
 and half of the closures timed out: a sum needs every queued add to succeed, so no fixed rate is right.
 
-**Fix.** The prediction is undone. A closure waits for the stored value, as in the third release.
+**Fix.** The prediction is undone. A closure waits for the stored value, as in version 0.3.
 
 **Cost.** The [collapse beside adds](bug-hot-record-collapses.md) returned, until adds were batched.
 

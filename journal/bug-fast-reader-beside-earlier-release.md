@@ -6,7 +6,7 @@
 
 **Found by** an independent model-run test of snapshots, on real processes.
 
-**Symptom.** All writers ran the third release with correct clocks. The only reader ran this release, 600 ms ahead. In four runs, 9 of 30, 2 of 11 and twice 0 of 12
+**Symptom.** All writers ran version 0.3 with correct clocks. The only reader ran version 0.4, 600 ms ahead. In four runs, 9 of 30, 2 of 11 and twice 0 of 12
 reads had a commit that began after a missing one was acknowledged.
 
 **Cause.** Earlier releases [ignore the oracle](bug-mixed-fleet-snapshot.md), and commit at their wall time or just above the head's clock. The reader's timestamp
@@ -34,7 +34,7 @@ its distance from the lower bound, at most 2 s each. A store whose clock is slow
 ## Tests
 
 `TestFastReaderSeesOneClaimOfWritersWithoutOracle` fails without either wait. `TestEveryFastReaderSeesOneClaimOfWritersWithoutOracle` shows the first two remaining
-cases, and is expected to fail. Their writers are this release's, with an oracle that has no round and no floor.
+cases, and is expected to fail. Their writers are version 0.4's, with an oracle that has no round and no floor.
 
 Two reruns of the reproduction had no violation in 14 reads each. That is weak evidence, since half of the runs before the fix had none either.
 

@@ -9,7 +9,7 @@ Two older paths had the same effect. An export that an erasure overtook lists th
 the key of an expiry or of a deleted legacy value turned it into a deletion.
 
 **Fix.** The rule is now that a full export without history deletes nothing. Its tombstones, and those that derive from them, get `flagDeletesNothing` in the import.
-An expiry is written as a `ledger_replaced_keys` line, which the third release ignores in a full export. That release still applies the deletions of an overtaken export.
+An expiry is written as a `ledger_replaced_keys` line, which version 0.3 ignores in a full export. That release still applies the deletions of an overtaken export.
 
 **Rejected.**
 - `requires_newer_release` on the expiry: after a rollback, most exports with an expiring log could not be imported.

@@ -11,12 +11,12 @@ Beside about 60 adds per second to that key, 11,200 commits fell to 340, with 66
 (`setVersionsLocked`). After any other write, the next closure kept the turn until that Commit was stored, and then read the key.
 
 **Failed attempt for adds (131956d1).** The owner applies the queued adds to the predicted or stored version before them (`predictSum`). A sum can change while its transaction stays the same.
-No result depends on the prediction: the head accepts a predicted read only if the digest of its transaction and value matches, as in the third release. A caller of the second release
+No result depends on the prediction: the head accepts a predicted read only if the digest of its transaction and value matches, as in version 0.3. A caller of version 0.2
 names a predicted version by its transaction alone, so it gets no sums. Nor does the turn inside an instance without an owner.
 
 With real processes, one run then had 11,008 commits beside the adds, and no failure.
 
-That gave 11,008 commits without a failure. It was undone, because [closures then timed out beside adds that fail](bug-failing-adds-starve-closures.md), which they do not in the third release.
+That gave 11,008 commits without a failure. It was undone, because [closures then timed out beside adds that fail](bug-failing-adds-starve-closures.md), which they do not in version 0.3.
 
 **Fix for adds and merges.** Nothing is predicted. While closures wait for a key, the owner postpones the Commits that add to it, for up to 400 ms, and then admits them together (`turn/postponed.go`).
 The closures so wait for one PUT per batch instead of one per add, whether the adds succeed or fail. An add to a key without waiting closures is not delayed.

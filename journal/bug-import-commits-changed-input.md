@@ -1,6 +1,6 @@
 # An import commits a changed input under the first one's progress
 
-**Found by** an independent model-run test of imports and removals. The third release has it too.
+**Found by** an independent model-run test of imports and removals. Version 0.3 has it too.
 
 **How it showed.** The file of a running `ledger import` was overwritten. With its first content restored, the repetition said that the records had been imported before, although only 8,075 of 60,000 values were right.
 

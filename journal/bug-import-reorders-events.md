@@ -1,6 +1,6 @@
 # A tenant import or restore committed a stream out of order
 
-**Found by** an independent model-run test of clients and connectors. The third release has it too.
+**Found by** an independent model-run test of clients and connectors. Version 0.3 has it too.
 
 **How it showed.** A consumer paged with `Query.After` while `import-parent` or `restore-parent` wrote a stream of 4,096 events. It missed 1,336 of them, without an error.
 Feeds, also ordered ones, and fleetapi's webhook delivered the stream out of order. It took no fault, only a stream that exceeds one transaction.

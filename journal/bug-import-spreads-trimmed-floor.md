@@ -1,6 +1,6 @@
 # An import spreads a trimmed floor to the keys of other partitions
 
-**Found by** an independent model-run test of merges. The third release (fa7faaa) has it too.
+**Found by** an independent model-run test of merges. Version 0.3 (fa7faaa) has it too.
 
 **Symptom.** After `ledger export --history` and `ledger import`, the copy refuses a feed's cursor with `ErrHistoryUnavailable`, although the source accepts it.
 The feed's partition was idle while its policy trimmed another. A copy by `ledger backup` and `ledger restore` accepted the cursor.

@@ -1,6 +1,6 @@
 # A resumed import replaces a value that was copied with its progress
 
-**Found by** an independent model-run test of imports and removals. The third release has it too.
+**Found by** an independent model-run test of imports and removals. Version 0.3 has it too.
 
 **How it showed.** A database with an interrupted import was exported into an existing one. Resumed there without `--overwrite`, the import replaced another writer's value.
 
@@ -14,7 +14,7 @@
 
 **A second case.** A second independent test interrupted the copy after the progress record, and imported the original input there. That said "imported before", with 0 of 200 values.
 Progress records sort before the values, so a copy of several batches always did this; the fix extends it to a single batch.
-Committing them last needs other progress counts than the third release stores. Omitting them lets a repeated import replace later commits.
+Committing them last needs other progress counts than version 0.3 stores. Omitting them lets a repeated import replace later commits.
 
 **End.** An import is now a [job](import-jobs.md). Its progress is in the job's keys, which no import into another database copies, and the old progress records are ignored.
 `TestImportWritesValuesThatInterruptedCopyLacks` passes.

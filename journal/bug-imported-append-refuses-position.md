@@ -2,7 +2,7 @@
 
 **Found by** an independent model-run test of listings.
 
-**How it shows.** Raw appends are exported, erased and imported. A listing with `After` at one of them gets `ErrHistoryUnavailable`, as in the third release. Page cursors and the logs of package `table` work.
+**How it shows.** Raw appends are exported, erased and imported. A listing with `After` at one of them gets `ErrHistoryUnavailable`, as in version 0.3. Page cursors and the logs of package `table` work.
 
 **Cause.** The timestamp in the key precedes the removal, so later appends may be missing.
 

@@ -1,6 +1,6 @@
 # Scans of the present failed behind imported events
 
-**Found by** an independent model-run test of clients and connectors. The third release has the fault too.
+**Found by** an independent model-run test of clients and connectors. Version 0.3 has the fault too.
 
 **How it showed.** An import stored expired events again, and then a later event of their stream expired. `ledger table export`, scans across parents or with `Since`,
 and the second page of such listings got `ErrHistoryUnavailable`, although none had `Query.After`.

@@ -13,4 +13,4 @@
 
 **Cost.** One read of the catalog's history, in an index read `AsOf` a time before the latest change of the catalog.
 
-**Rejected.** A ready timestamp at each registration would refuse the times before a table's first use, and miss the tables that the previous release has already created again.
+**Rejected.** A ready timestamp at each registration would refuse the times before a table's first use, and miss the tables that version 0.3 has already created again.

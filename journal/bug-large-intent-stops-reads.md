@@ -10,7 +10,7 @@ blocked writers, and commits whose first and last keys enclosed the intent.
 
 **Fix.**
 
-- Of an intent above 32 KiB, a partial view has the writes and locks of its own keys. `IntentKeys` excludes the others, as it does for an omitted intent, so callers of the previous release read it correctly.
+- Of an intent above 32 KiB, a partial view has the writes and locks of its own keys. `IntentKeys` excludes the others, as it does for an omitted intent, so callers of version 0.3 read it correctly.
 - A range can still cover the intent. From 256 KiB the reply has no view, and the caller loads the head from the store, where its reads share one GET.
 - With the first rule alone, a closure that read 500 keys of the intent took 505 round trips. It now loads the whole head after 16 partial views of it.
 - Replies with over 32 KiB of entries are refused while such replies fill 16 MiB.
@@ -23,4 +23,4 @@ Its peak was 224 to 343 MiB before, and 271 MiB in one run after. The new budget
 With real processes, no call failed in two runs after the fix, and the largest member had 185 and 225 MiB.
 
 **Cost.** While a large intent lasts, each of a closure's first 16 keys in it takes a round trip, and each instance that reads a range over it downloads the head.
-A caller of the previous release takes that round trip for every key, and its downloads count against the budget for reads without an owner.
+A caller of version 0.3 takes that round trip for every key, and its downloads count against the budget for reads without an owner.

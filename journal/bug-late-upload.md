@@ -26,7 +26,7 @@ ends the edit. After a later purge, the erasure's sweep lists the placeholders a
 
 **Wrong guess.** This had been thought to need a new storage format, with the names in a head. Large values need nothing: the object of a committed one exists, so a late copy of its PUT fails.
 
-**Cost.** One more small PUT for each node with a new name. Each such edit takes one more GET of its heads, and two more round trips. These are single runs in virtual time, with this release's other fixes. The full load on real machines has not been measured again.
+**Cost.** One more small PUT for each node with a new name. Each such edit takes one more GET of its heads, and two more round trips. These are single runs in virtual time, with version 0.4's other fixes. The full load on real machines has not been measured again.
 
 | Figure | Before | After |
 | --- | --- | --- |

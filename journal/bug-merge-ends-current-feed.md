@@ -1,6 +1,6 @@
 # A merge ended a feed that had missed nothing
 
-**Found by** an independent model-run test of feeds and retention. The third release (fa7faaa) has it too.
+**Found by** an independent model-run test of feeds and retention. Version 0.3 (fa7faaa) has it too.
 
 **Symptom.** A feed of an idle partition got `ErrHistoryUnavailable` once that partition merged with a neighbour that had been trimmed later. So did earlier reads of its keys.
 

@@ -23,5 +23,5 @@ in a loaded or restored database could be split across batches, which is a wrong
 
 **Test.** `TestOrderedFeedDividesLoadWithTransactionIDs`.
 
-**Cost.** At such a timestamp, loaded or restored versions with one transaction ID can be in several batches, as in the second release.
+**Cost.** At such a timestamp, loaded or restored versions with one transaction ID can be in several batches, as in version 0.2.
 A feed that meets one lists and reads the load records once.

@@ -1,6 +1,6 @@
 # A retention pass after a merge ends a feed or page cursor that has missed nothing
 
-**Found by** an independent model-run test of merges. The third release (fa7faaa) has it too.
+**Found by** an independent model-run test of merges. Version 0.3 (fa7faaa) has it too.
 
 **Symptom.** A reader's idle partition merges, and a pass trims the neighbour's keys before the reader continues. It gets `ErrHistoryUnavailable`,
 although none of its keys has lost a version. With a `HistoryAge` of 200 s, that ended a running feed after a pause of 185 s, and a page cursor after about 142 s. It ended a stopped feed's cursor too.

@@ -26,5 +26,5 @@ reports an `OrphanedManifest`, and a scan that such manifests would cut short ge
 **Cost.** One record read for each page of a backfill, in place of a catalog read. One range read for each dropped index in a drop or an erasure.
 
 **Rejected.** Reading the catalog in each batch would put a lock of every parallel batch into one head. A creation version in the catalog would identify
-a table, but the previous release discards unknown fields whenever it rewrites the catalog. The first test for the second registration passed without the fix:
+a table, but version 0.3 discards unknown fields whenever it rewrites the catalog. The first test for the second registration passed without the fix:
 it takes an instance whose cached catalog already lacks the table.

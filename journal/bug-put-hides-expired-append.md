@@ -10,6 +10,6 @@
 
 **Wrong guess.** The check reads only the first partition of a listing, and a test with a forced split among the appends failed. No real partition can start there: see `IsValidSeparator`.
 
-**Cost.** As in the third release, `After` at a raw append that was imported after its removal gets `ErrHistoryUnavailable`. Page cursors work.
+**Cost.** As in version 0.3, `After` at a raw append that was imported after its removal gets `ErrHistoryUnavailable`. Page cursors work.
 
 **Test.** `TestPutAtPositionHidesNoExpiredAppend` failed before the fix.

@@ -15,7 +15,7 @@ That test also found defaults dropped in an omitted struct and in an array of fi
 
 **Rejected.** Reverting the refusal alone keeps the stale computed member. Asking whether any value of a member changes the decoding needs a valid name of the enum, which the merge does not have.
 
-**Cost.** A default that an enclosing type sets [is stored](bug-put-stores-overwritten-field.md), as in the third release. A former name of an enum's default cannot be told from an unknown name, and is refused.
+**Cost.** A default that an enclosing type sets [is stored](bug-put-stores-overwritten-field.md), as in version 0.3. A former name of an enum's default cannot be told from an unknown name, and is refused.
 A changed former form that is not a byte slice is still refused once the record's probe limit is used up.
 
 **Tests.** `TestPutReplacesComputedMembers`, `TestPutReplacesOtherNotationOfDefault`, `TestPutRefusesOmittedOrNumericDefault` and `TestPutChangesArraysThatBecameByteSlices` failed before the fix.

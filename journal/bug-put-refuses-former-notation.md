@@ -1,6 +1,6 @@
 # A put is refused for a known value in a former notation
 
-**Fixed.** **Found by** an independent model-run test of unknown fields. The third release accepts these puts. Nothing is lost.
+**Fixed.** **Found by** an independent model-run test of unknown fields. Version 0.3 accepts these puts. Nothing is lost.
 
 **How it shows.** A put gets `ErrSchemaMismatch` in four cases:
 

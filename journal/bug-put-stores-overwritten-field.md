@@ -4,7 +4,7 @@
 
 **How it shows.** A newer release stores the role `owner`. An older one, whose record's `UnmarshalJSON` turns unknown roles into `viewer`, reads the record and puts it. The store then has `viewer`, which is what the put wrote.
 
-**Attempt.** Probing the whole record with an invalid value refused this put. It also [refused every put](bug-put-refuses-computed-members.md) of a type that upgrades its `Schema` member in decoding, which works in the third release.
+**Attempt.** Probing the whole record with an invalid value refused this put. It also [refused every put](bug-put-refuses-computed-members.md) of a type that upgrades its `Schema` member in decoding, which works in version 0.3.
 
 **Why no fix can serve both.** `if r.Role != "editor" { r.Role = "viewer" }` and `if r.Schema != "v3" { r.Schema = "v2" }` are one function but for their constants. The first put must be refused and the second must succeed, and nothing in the types or the record says which is which.
 The refusal therefore applies only where the type of the field itself decodes the default.

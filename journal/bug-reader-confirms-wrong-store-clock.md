@@ -17,7 +17,7 @@ one stored none. The undecided reader advanced a head with the slow time, the wr
 | The clock that has not stepped | Both were slow, and the step was the correction of one |
 
 **Fix.** No verdict permits early expiry any more. An instance that commits with the earlier of two disagreeing clocks first stores a
-report, decided or not. Decided instances use a new object, `DB/clock-lags`: in `DB/clock-reports`, the previous release would count such a
+report, decided or not. Decided instances use a new object, `DB/clock-lags`: in `DB/clock-reports`, version 0.3 would count such a
 report as a vote for the wall clock, and could follow a clock that is years ahead.
 
 **Test.** `TestWrongVerdictForEarlierClockExpiresNothingEarly`. All three rows failed before the fix.
@@ -26,6 +26,6 @@ report as a vote for the wall clock, and could follow a clock that is years ahea
 right, the commits of that period expire later than necessary, by the offset.
 
 **Limits.** If the instance's clock and the store's are slow by the same amount, nothing shows it. Each object keeps the last 1,024 periods
-of disagreement. The writer and the instance that applies retention both need this release.
+of disagreement. The writer and the instance that applies retention both need version 0.4.
 
 **Equally slow clocks.** A member now uses [the fleet's time](fleet-time.md) (`TestMemberAsSlowAsStoreClockExpiresNothingEarly`). A store-only instance sees exactly what it would have seen at that earlier time, so the guarantees state the assumption.

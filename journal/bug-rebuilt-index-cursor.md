@@ -1,6 +1,6 @@
 # Valid cursors of a rebuilt index got ErrInvalidArgument
 
-**Found by** an independent model-run test of a rolling upgrade. The second symptom was found by reading the code. The third release (fa7faaa) has both.
+**Found by** an independent model-run test of a rolling upgrade. The second symptom was found by reading the code. Version 0.3 (fa7faaa) has both.
 
 **Symptoms.** A page cursor from before the rebuild of its index, or the drop of its table, got `ErrInvalidArgument`, where the manual promises `ErrHistoryUnavailable`.
 A cursor from after the rebuild got the same error on an instance that had cached the earlier catalog, although a cursor must continue on any instance.

@@ -10,10 +10,10 @@ In 19 of 24 seeds versions were missing, and all were ended index entries of rec
 last increment had not replaced. [An earlier fix](bug-restored-index-omits-records.md) had turned the wrong answers into refusals, and accepted the loss.
 
 **Fix.** Each increment with history replaces the keys of an index in the partitions that have such a floor, as it does for joined floors. It says so with a `removal` beside the floor,
-which the third release ignores. The restore then drops nothing under these floors. Without that statement it would still drop the entries of the index's other partitions.
+which version 0.3 ignores. The restore then drops nothing under these floors. Without that statement it would still drop the entries of the index's other partitions.
 
 **Rejected.**
-- Trusting the replacement in an earlier increment: a later erasure of ended entries would come back. Nothing dates it, because the second release writes no erasure log.
+- Trusting the replacement in an earlier increment: a later erasure of ended entries would come back. Nothing dates it, because version 0.2 writes no erasure log.
 - Cutting each floor to its partition: an import would have to join thousands of floors.
 - Repeating only the ended entries: it reads as much, and needs a third kind of increment line. It would shrink the increments, and was not built.
 

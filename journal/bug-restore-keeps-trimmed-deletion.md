@@ -6,7 +6,7 @@
 The restored database listed `gap deleted v3`, which says that the key was absent while it had `v1` and `v2`. Under load, 246 of 17,159 histories were wrong.
 In the same way, a restore stored the key of a twice-deleted record after `DropTable` had removed it.
 
-**Cause.** [Passing trims on](bug-second-release-trimmed-erasure.md) dropped the trimmed values and the deletions that ended them. A trim also removes
+**Cause.** [Passing trims on](bug-version-0.2-trimmed-erasure.md) dropped the trimmed values and the deletions that ended them. A trim also removes
 a deletion that follows no value, and an append's expiry unless it is the last of its prefix.
 
 **Fix.** The filter applies the rule of a purge: it drops a version only if no earlier one of its key remains. What remains is a suffix, so no value loses its deletion.

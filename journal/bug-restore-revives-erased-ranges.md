@@ -14,4 +14,4 @@ A consumer under such a floor is refused unless its own event is stored.
 **Rejected.** Dropping in every restore would lose the history of other tenants. A log of erased ranges would keep their bounds after a wider erasure.
 
 **Cost.** Every increment with history repeats the keys under joined floors. If an earlier release has written the last increment, the restore cannot tell the erased keys from their neighbours. It drops
-the ended versions of both, and reads report the gap. One more backup with this release avoids that.
+the ended versions of both, and reads report the gap. One more backup with version 0.4 avoids that.

@@ -2,7 +2,7 @@
 
 **Found by** a model-run review of backups, and reproduced in a test.
 
-**Symptom.** A pass with history was overtaken, saved its parts and was interrupted. A value was then erased without the erasure log, as the second release does.
+**Symptom.** A pass with history was overtaken, saved its parts and was interrupted. A value was then erased without the erasure log, as version 0.2 does.
 The next backup succeeded, and its restore had the value.
 
 **Cause.** The pass after an overtaken one skips the search for stubs, to stay short. That assumed that the same call had already searched.

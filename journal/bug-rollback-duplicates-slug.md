@@ -1,9 +1,9 @@
-# A rollback of fleetapi to the second release can give one slug to two orgs
+# A rollback of fleetapi to version 0.2 can give one slug to two orgs
 
 **Ended by format 3.** An independent model-run test of the clients found it.
 
 **How it shows.** After a rollback to ab1da0b, every publish fails with an error that suggests dropping an index. After that drop, a second org gets a slug that a later release has given.
-This release then could not start again. It could not start on a read-only database either.
+Version 0.4 then could not start again. It could not start on a read-only database either.
 
 **Cause.** Later releases keep slugs in `org/slugs`, which ab1da0b does not read. An index on its table `slugs` makes its claims fail, and any index can be dropped.
 
@@ -18,7 +18,7 @@ This release then could not start again. It could not start on a read-only datab
 
 **What was fixed.** `serve` builds a dropped fence again. On a read-only database it starts without one, and the first claim builds it. The index's name, which the error shows, says not to drop it.
 
-**Tests.** `TestUpgradeFencesSlugsAgainAfterRollback` and `TestFirstUseOfReadOnlyDatabase`. The binaries of ab1da0b and this release showed both failed starts before, and neither afterwards.
+**Tests.** `TestUpgradeFencesSlugsAgainAfterRollback` and `TestFirstUseOfReadOnlyDatabase`. The binaries of ab1da0b and version 0.4 showed both failed starts before, and neither afterwards.
 `TestSecondReleaseClaimsNoSlugAgainWithoutFence` is an expected failure.
 
 **Cost.** While the database refuses the fence, `serve` starts only after five tries of it.

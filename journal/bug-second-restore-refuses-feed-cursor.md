@@ -10,7 +10,7 @@
 **What was tried.** `TestTenantRestoresAndRewindsAfterSuccessiveRestores` runs four restores with and without history, tenant restores to times before them, and a rewind after each.
 It passed 40 seeds, and the same rewinds passed on the command line. The refusal is the only fault that was found.
 
-**Wrong guess.** The bug first stayed open, because the third release refuses an unknown field in an export and further bytes in `origin`.
+**Wrong guess.** The bug first stayed open, because version 0.3 refuses an unknown field in an export and further bytes in `origin`.
 But it ignores a known field beside the header, an unknown field in the start of a backup's pass, and an unknown object.
 
 **Fix.** Exports and backups carry the database's lineage in those fields: each ancestor's ID, and the lowest restored timestamp since. The copy stores it in `ancestors`, and a feed accepts or rewinds a cursor of any ancestor.

@@ -7,7 +7,7 @@ Found by an independent model-run review of the promises.
 
 **Why no erasure can remove it.** The name of a head is a hash of its start key. The store has no DELETE, and Ledger relies on that name to keep a paused
 instance from creating the head again. So the name confirms a guess of the key for as long as the store exists. The key's text is also in the head, its parent and
-the directory, which any instance may write again from its cache. Replacing it there needs heads with opaque IDs, which is a new storage format. The third release computes the names, so it could not share such a database, and the existing names would stay.
+the directory, which any instance may write again from its cache. Replacing it there needs heads with opaque IDs, which is a new storage format. Version 0.3 computes the names, so it could not share such a database, and the existing names would stay.
 
 **Why no split rule can avoid it.** Every key between two keys starts with their common prefix, so any split between them stores that prefix.
 Ledger sees no difference between `user/adalovelace/` and `app/sessions/`. A rule that is safe for all raw keys can therefore never separate two keys with a common prefix.

@@ -8,7 +8,7 @@
 
 **Fix.** An instance that has seen a version ID creates the object `versioned-bucket` before its next PUT, and every erasure looks for it. Earlier releases ignore that object.
 
-Ledger still cannot know of versions if no instance of this release has written after seeing one: for example if versioning was suspended before the upgrade.
+Ledger still cannot know of versions if no instance of version 0.4 has written after seeing one: for example if versioning was suspended before the upgrade.
 
 **Test.** `TestErasureReportsVersionsOfEarlierInstance`.
 

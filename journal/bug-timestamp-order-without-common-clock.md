@@ -27,9 +27,9 @@ once the lower bound had passed it. The same rules held for the wall clock, beca
 from -3 s to 1 h. A call with a timeout below its offset could never commit (13 of 600 simulation seeds), so such calls followed only the store's clock.
 An independent model-run test then found three regressions, all with correct instance clocks:
 
-| Trigger | Result | Previous release |
+| Trigger | Result | Version 0.3 |
 | --- | --- | --- |
-| The store's clock is 1 s off, and a call has a timeout of 1 s or runs on the previous release | `AsOf` the present lacked an acknowledged commit in 30 of 30 trials | 0 of 30 |
+| The store's clock is 1 s off, and a call has a timeout of 1 s or runs on version 0.3 | `AsOf` the present lacked an acknowledged commit in 30 of 30 trials | 0 of 30 |
 | One reply in ten has a `Date` that is 1 s off | 24 and 40 of 40 commits with a timeout of 1 s failed | 0 of 40 |
 | The first commit of a process has a timeout of 500 ms | 18 and 25 of 40 failed | 0 of 40 |
 

@@ -1,11 +1,11 @@
-# A tenant of the first release could be neither deleted nor erased
+# A tenant of version 0.1 could be neither deleted nor erased
 
 **Found by** an independent model-run test of the operator's tools.
 
-**Symptom.** The first release had stored 200 records of a tenant, whose titles of 400 bytes had an index of their prefixes. `delete-parent` and
-`erase-parent` ended with "the transaction writes more than 16777216 bytes", and all records stayed. The third release has this bug too.
+**Symptom.** Version 0.1 had stored 200 records of a tenant, whose titles of 400 bytes had an index of their prefixes. `delete-parent` and
+`erase-parent` ended with "the transaction writes more than 16777216 bytes", and all records stayed. Version 0.3 has this bug too.
 
-**Cause.** `scanBatchBoundaries` counted only the index entries that manifests list, and the first release wrote no manifests.
+**Cause.** `scanBatchBoundaries` counted only the index entries that manifests list, and version 0.1 wrote no manifests.
 The transaction also deletes the unlisted entries, which it finds with a scan of the index.
 
 **Fix.** `scanBatchBoundaries` counts those entries too, with the same cached scan. It does so only for records that precede the call,

@@ -1,4 +1,4 @@
-# fleetapi forgot every slug of the second release
+# fleetapi forgot every slug of version 0.2
 
 **Found by** an independent model-run test of the clients.
 
@@ -18,4 +18,4 @@ A rollback can [drop that index](bug-rollback-duplicates-slug.md).
 
 **Test.** `TestSlugsOfSecondReleaseKeepTheirOwner` failed without the fix.
 
-**Cost.** The first start builds an index of the old slugs, and each claim in such a database has one read. Instances of the second release cannot publish from then on.
+**Cost.** The first start builds an index of the old slugs, and each claim in such a database has one read. Instances of version 0.2 cannot publish from then on.

@@ -2,7 +2,7 @@
 
 **Found by** a model-run review of the manual and of the tests that earlier commits had removed.
 
-**Symptom.** If the instances of the first release had been idle for 5 s, one write, `gc` or `ResolveToken` of a canary finalized the upgrade.
+**Symptom.** If the instances of version 0.1 had been idle for 5 s, one write, `gc` or `ResolveToken` of a canary finalized the upgrade.
 The old fleet then got `ErrNewerFormat`, and no rollback was possible.
 
 **Cause.** `Format.PrepareWrite` took two equal listings of the heads for proof that the old fleet had stopped. An idle instance leaves no trace.

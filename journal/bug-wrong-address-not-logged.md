@@ -2,7 +2,7 @@
 
 **Found by** a model-run test of the faults that comparable systems have reported.
 
-**Symptom.** An instance advertised the address of another member, and logged no warning. The second release did.
+**Symptom.** An instance advertised the address of another member, and logged no warning. Version 0.2 did.
 
 **Cause.** The warning followed a suspicion. Since two members share one connection, the others reach such an instance over the connections that it has dialed.
 

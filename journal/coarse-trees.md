@@ -64,7 +64,7 @@ Nearly every node replaces another, so markers almost doubled the PUTs.
 The new node keeps its own random ID, and adds the slot in which it is stored. A revision number alone would not do: two flushes of one
 revision could write equal bodies, and the loser would reclaim the winner's node. The garbage entry stays until the PUT that installs
 the new node, so it leads to the node of a crashed flush. An instance reuses only what its own edits replaced, because it knows those ETags, and because
-an instance of the first release, which overwrites whatever it finds under a name in a garbage list, can never have read such a list.
+an instance of version 0.1, which overwrites whatever it finds under a name in a garbage list, can never have read such a list.
 
 The whole engine, in virtual time with one org head and one slug head at 400 publishes per second, wrote 1,828 nodes and no marker for 15,699 commits,
 and refused none (`TestVirtual` with `-peers -scale=0.0167 -load-factor=4 -read-factor=0.05`, a fixed layout, 40 s after 100 s).

@@ -13,7 +13,7 @@ The order is: peer, starvation relief, settlement from a stored revision, outbox
 every failure of another one is a fallback with no code of its own. `Pending.MayApply` is the only state that routes share. It
 forbids a rejection without a PUT once a copy of the request exists elsewhere.
 
-Commit `ea88b77` is the reference for the speed of this restructuring: it has the fixes of the first release's wrong answers.
+Commit `ea88b77` is the reference for the speed of this restructuring: it has the fixes of version 0.1's wrong answers.
 
 Later runs in virtual time, with three seeds each unless noted. They have no CPU cost, so they do not replace runs on real processes.
 

@@ -29,7 +29,7 @@ The costs are computed from list prices, for 600 instances. Only the last option
 | Option | Cost while nobody watches | Drawback |
 | --- | --- | --- |
 | Read the heads | None | No latency, no instance, and a rejected read leaves no key |
-| Join the roster and call each member | None | Peer mode only. The operator needs a route to every peer port, and members of the second release would hash partitions to the command |
+| Join the roster and call each member | None | Peer mode only. The operator needs a route to every peer port, and members of version 0.2 would hash partitions to the command |
 | Every instance stores a report every 3 s | $2,600 a month | The reports have keys, so every erasure would have to find them, late PUTs included |
 | **Reports on request, encrypted for the viewer** | One GET per busy instance in 5 s: $124 a month | The first result takes 10 s, or 22 s in store-only mode. An instance without the store cannot report |
 

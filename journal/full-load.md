@@ -1,6 +1,6 @@
 # The full load
 
-This entry is about store-only mode in the first release. [Peer mode](peer-full-load.md) has its own.
+This entry is about store-only mode in version 0.1. [Peer mode](peer-full-load.md) has its own.
 
 The target is a `publish` p99 of 400 ms at 6,000 commits/s and 80,000 reads/s. It is met in virtual time and
 at a tenth of the scale. It was **missed on real machines**: 491 ms over 10 minutes, at commit `52947d3`. The changes in
@@ -81,7 +81,7 @@ An empty database made no progress at all in that series (`empty-start.md`).
 Sizing, at a tenth of the scale: 6 clients of 4 cores and 10 storage nodes of 2 ran at 70-80% CPU and gave 219-225 / 475 ms. With 5 of 6 cores
 and 7 of 4 it was 204 / 390 ms. So the latency on these machines follows their idle time, far below saturation.
 
-[first-release-runs.md](first-release-runs.md#full-scale-on-140-machines) has the results. The p99 of 491 ms divides as follows.
+[version-0.1-runs.md](version-0.1-runs.md#full-scale-on-140-machines) has the results. The p99 of 491 ms divides as follows.
 
 | p99, ms | Setting |
 | --- | --- |
@@ -159,7 +159,7 @@ that came from the tree's depth. It does not reproduce the part of the `publish`
 | The `publish` tail | The same filters, and quicker recovery from a lost race | `key-filters.md`, `lost-races.md` |
 | A first head that stayed full | It splits at any rate while the store refuses requests | `empty-start.md` |
 
-[first-release-runs.md](first-release-runs.md#virtual-time) has the model's figures. Its p99 is now set by the combined commits, and by the 1.5% of the
+[version-0.1-runs.md](version-0.1-runs.md#virtual-time) has the model's figures. Its p99 is now set by the combined commits, and by the 1.5% of the
 publishes that lose a request or its reply and so wait about 140 ms more. The machines were 31 to 106 ms above the model, so **I do not expect
 these changes alone to meet 400 ms on hosts that withhold CPU**. The median stays above 190 ms with such a network: three round trips of 56 ms, of which the
 first waits for the slower of two GETs, are 178 ms for the uncontended commits alone.

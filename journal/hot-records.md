@@ -25,7 +25,7 @@ needs a GET that follows the last commit, and a PUT. The fastest of eight racers
 | --- | --- | --- |
 | Other reads | A first run without the turn, whose reads the second reuses | Remembering the keys that followed the hot one: they differ between calls |
 | Prewrites | Announce the write, pass the turn on, and order the Commits at the owner | Prewriting before the turn: an insert can depend on the hot value |
-| Timestamps | The owner predicts one. The successor's read names a digest of transaction, value and timestamp | Returning 0 is a wrong answer. Equal timestamp bounds would fail the predecessor too. A new field would be ignored by the second release, which rejects a digest |
+| Timestamps | The owner predicts one. The successor's read names a digest of transaction, value and timestamp | Returning 0 is a wrong answer. Equal timestamp bounds would fail the predecessor too. A new field would be ignored by version 0.2, which rejects a digest |
 | Errors after a predicted read | An anchored run | A Commit that cannot succeed and only validates. It was built first: in store-only mode it kept losing to the racers |
 
 The closures above now have a p50 of 60, 63, 211 and 236 ms, and none fails. `hot-closure --api table` commits 501 per second with a p99 of 689 ms.
@@ -111,7 +111,7 @@ A reply is now overdue no sooner on a fast store, and 48 runs had a p99 of at mo
 
 Overwrites of contended keys in two partitions still conflict in one of them. Turns give them 8 to 10 commits per second, and locks about 3.
 Stacking their intents was rejected on paper. With two status objects, the lower timestamp can flip last, after a reader has seen the higher one without it. With one, the Resolves must apply
-in timestamp order, and the second release applies them as they arrive.
+in timestamp order, and version 0.2 applies them as they arrive.
 
 ## Dedicated status
 

@@ -2,7 +2,7 @@
 
 ## Problem
 
-The first release stored a record with a prefix as the ordinary key prefix + key. Small scripted inputs showed four wrong answers:
+Version 0.1 stored a record with a prefix as the ordinary key prefix + key. Small scripted inputs showed four wrong answers:
 
 - A repetition that deleted its own prefix deleted the record, and committed again.
 - An ordinary key of that name was returned as a replay, and the write was dropped.
@@ -34,7 +34,7 @@ partitions, and a marker in transaction IDs would not survive an import by trans
   with an old instance, and would cost a GET before a posted Commit.
 - The check also rewrites that head in format 2. An old instance therefore cannot repeat the call. It could still post a Commit without
   reading the head, so combiners ignore outboxes of format 1.
-- Wrong guess: "a put is never a record". The first release's import into a live database wrote every line as a put. Such a transaction also
+- Wrong guess: "a put is never a record". Version 0.1's import into a live database wrote every line as a put. Such a transaction also
   wrote the import's progress record, whose history therefore identifies it. That lookup runs only in exports and when a put of format 1 has the old name.
 - An ordinary key that format 1 inserted, loaded or exported under a record's name still replays. An error instead would also refuse every real record.
 
@@ -82,7 +82,7 @@ begins afterwards, so a design that refuses it must refuse those too, and a fail
 
 Two puts in one partition and an insert in another, from a new instance, in virtual time with the scripted store. Requests include background work.
 
-| Call | First release: round trips, GETs, PUTs | Now |
+| Call | Version 0.1: round trips, GETs, PUTs | Now |
 | --- | --- | --- |
 | No key | 4, 3, 3 | 4, 3, 3 |
 | Key and prefix | 4, 3, 3 | 4, 3, 3 |

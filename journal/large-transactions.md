@@ -2,7 +2,7 @@
 
 `large-transaction` reads and rewrites 1 (50/s), 30 (4/s) or 200 (0.5/s) random keys out of 10,000 in 100 orgs. The targets are
 p99 <= 1 s for 30 keys and <= 2 s for 200 keys. Virtual time meets both, and so did six runs of six on 32 cores
-([first-release-runs.md](first-release-runs.md#one-machine)), the closest with 1.98 s. On 6 cores, **two of four runs missed the 200-key target**,
+([version-0.1-runs.md](version-0.1-runs.md#one-machine)), the closest with 1.98 s. On 6 cores, **two of four runs missed the 200-key target**,
 and so did one of two on a host that was short of CPU. All met the 30-key one.
 
 Figures are in ms. Unless marked as real, they are from virtual time, with 5 ms of network delay per request:

@@ -23,7 +23,7 @@ The first comparison had one run each of `fleet --peers`, with 2,000 records per
 At 500, the busiest owner used a whole core, and its queueing added 50 ms. Virtual time had suggested that 500 was better in
 every figure. No option selects another point: 35 ms for four times the bill is not worth one.
 
-[A later comparison](#operating-points-of-the-second-release) of six points shows why no point in between is worth having. A head whose PUTs follow each other
+[A later comparison](#operating-points-of-version-02) of six points shows why no point in between is worth having. A head whose PUTs follow each other
 adds half a round trip to each request. Nearly all do from a target of 60, so the latency is flat from there while the bill falls to under a third.
 
 What remains of the bill at 250, in virtual time: 0.44 PUTs per commit ($34,000), GETs, mostly of nodes that no cache has
@@ -72,7 +72,7 @@ I considered delaying the splits of a cut from 10 s to a minute. They pay, thoug
 | Start | Result |
 | --- | --- |
 | 4,000 fine partitions, at 4% of the load | 3,999 merges in 3 minutes, which aborted 9 attempts, and none in the next 5. The slowest publish took 527 ms |
-| 2,000 partitions that the first release loaded and wrote, with real processes | 1,992 merges, $60,000 a month from the fourth minute, no violation. The machine was overloaded several times over, so its p99 of 666 to 1,013 ms says little. In the last minute even the load generator stalled for 6 s, and most calls failed |
+| 2,000 partitions that version 0.1 loaded and wrote, with real processes | 1,992 merges, $60,000 a month from the fourth minute, no violation. The machine was overloaded several times over, so its p99 of 666 to 1,013 ms says little. In the last minute even the load generator stalled for 6 s, and most calls failed |
 | Empty, at a tenth of the load, on instances that have run for 2 s | The slowest publish took 389 ms |
 | The same on instances that have just started | p99 876 and 1,306 ms in the first second of two runs |
 
@@ -108,7 +108,7 @@ would allow a higher target, and is the way to $72,000.
 | Has an index built on its 3,000 records, in a table that the others do not write | 101 ms |
 | Has a writer that dies with 800 KB of intents | 130 ms |
 
-## Operating points of the second release
+## Operating points of version 0.2
 
 ![Publish latency against the monthly bill](images/operating-points.svg)
 

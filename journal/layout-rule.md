@@ -70,13 +70,13 @@ rate of a piece did not fall and it split again. An index of 300,000 records got
 
 | Variant | Time | PUTs |
 | --- | --- | --- |
-| Second release | 22 s | 10,000 |
+| Version 0.2 | 22 s | 10,000 |
 | Independent keys beside any wide attempt | 30 s | 26,500 |
 | Except in a coarse head | 28 s | 11,600 |
 | A coarse head beside a wide attempt splits only if saturated | 32 s | 12,200 |
 | **Independent keys only if most transactions rewrite a key that they have read** | 28 s | 11,500 |
 
-The chosen variant does not depend on the shape, and the second release had a similar condition. Two later runs took 22 s, with 10,100 and 10,600 PUTs.
+The chosen variant does not depend on the shape, and version 0.2 had a similar condition. Two later runs took 22 s, with 10,100 and 10,600 PUTs.
 With 1 million records, the PUTs fell from 349,000 to 43,000 and 44,000 in two runs.
 
 A third large build ended after five overload refusals of one step. Refusals now count only after five operation timeouts.

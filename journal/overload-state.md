@@ -34,7 +34,7 @@ busy machine. Two alternating runs each. The new runs still had the backlog mist
 ## The bounded server
 
 `net/rpc` starts a goroutine before any code of ours sees a request, so the transport now dispatches calls itself. The priority and the timeout are in the
-upper bits of the sequence number, which the second release repeats unchanged. That needs no protocol version and no further byte.
+upper bits of the sequence number, which version 0.2 repeats unchanged. That needs no protocol version and no further byte.
 
 A refusal must be final, or each refused Commit needs an Abort, which costs the owner as much as the Commit. TLS does not duplicate a message, so it is.
 The test transports do, and report a duplicated request as merely overloaded.

@@ -28,7 +28,7 @@ A publish needs three messages: the Prewrite, the Commit and the Resolve. Only t
 A mailbox carries the ordinary calls of peer mode, so reads in a transaction, replays and status lookups need no code of their own. The plan and the first read of the
 idempotency record take the partial view in the reply object. An older revision there can only make a call retry. The owner checks absence.
 
-The inboxes remain, because the second release and store-only instances use them.
+The inboxes remain, because version 0.2 and store-only instances use them.
 
 ## Results
 

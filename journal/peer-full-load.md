@@ -1,6 +1,6 @@
 # Peer mode on real machines
 
-The second release missed its target, a `publish` p99 of 400 ms for 10 minutes at full load. Its first five runs collapsed, and the last had a p99 of 2.6 s.
+Version 0.2 missed its target, a `publish` p99 of 400 ms for 10 minutes at full load. Its first five runs collapsed, and the last had a p99 of 2.6 s.
 [With placement and replicas](#with-placement-and-replicas) the p99 is 313 ms.
 The machines are virtual machines on shared hosts, which withheld up to 58% of a machine's CPU time.
 

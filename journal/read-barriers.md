@@ -15,12 +15,12 @@ All figures are from virtual time, with requests of 20 to 80 ms and no faults. T
 
 ## What no design can avoid
 
-Flips on two heads have no recorded order. A point read waits for nobody, so it can observe either order, and the second release has such readers. A read of both heads must
+Flips on two heads have no recorded order. A point read waits for nobody, so it can observe either order, and version 0.2 has such readers. A read of both heads must
 therefore find a time without flips on all but one of them, or cause one.
 
 | Idea | Why it was not built |
 | --- | --- |
-| Apply the writes, and delay their visibility | Every reader would have to honor the delay, including those of the second release. It also frees writers no sooner than a queue does: they are acknowledged at the release in both |
+| Apply the writes, and delay their visibility | Every reader would have to honor the delay, including those of version 0.2. It also frees writers no sooner than a queue does: they are acknowledged at the release in both |
 | Delay only the acknowledgement | A point read can see the commit before that |
 | Validate only the first page of a cursor | The later pages must show the same instant, and the stored state cannot tell afterwards which commits preceded it |
 | Writers leave gaps at agreed wall times | Every write pays for as long as there are readers, and progress would depend on clocks |

@@ -2,7 +2,7 @@
 
 ## Problem
 
-Each of these had a failing input against the second release.
+Each of these had a failing input against version 0.2.
 
 - An instance that declared 7 days, and ran for 5 s, deleted events that the fleet kept for 400 days.
 - With a `MaxAge` of 12 hours, an expired value stayed readable for one pass, which is 45 minutes. An export of the target size takes hours.
@@ -15,7 +15,7 @@ Each of these had a failing input against the second release.
 | --- | --- |
 | Keys in the database | Every renewal would be a version that is kept forever, and exported. Not built |
 | One object per reader | The store has no DELETE, so a pass would list every reader that ever ran. A LIST does not order a pass and a new reader. Not built |
-| **One object, written by conditional PUT** | The second release ignores it. A pass takes 3 GETs and 2 PUTs more |
+| **One object, written by conditional PUT** | Version 0.2 ignores it. A pass takes 3 GETs and 2 PUTs more |
 
 Reading the protections before a pass is not enough: a pass that then pauses overtakes a restore that has checked its floors. So the pass
 stores its cutoff in the same PUT. Refusing every timestamp below that cutoff would refuse tenants that have lost nothing. The new reader

@@ -20,7 +20,7 @@ go test ./internal/lab/mutation -timeout 0 -v -run TestMutations/NAME -args -sim
 ```
 
 Any change to the library or the workload moves the figures, and so does the order of goroutines: read them as orders of magnitude.
-The table has every known read and retry fault of the first release.
+The table has every known read and retry fault of version 0.1.
 
 | Fault | Mutation | Rule | Seed at `295e254` | At `64df7c0` |
 | --- | --- | --- | --- | --- |

@@ -137,4 +137,4 @@ Do not run a node with `GOMAXPROCS=1`: it halves the CPU time, but the p99 at th
 | Test | Result |
 | --- | --- |
 | 168 faults on 3 and 5 nodes, 145,000 operations | Linearizable. Every object was written 5 more times within 1.73 s of each fault |
-| The first release's `fleet --scale 0.1 --records 1` for 85 s on 6 storage machines, with power loss on one machine, then a wiped one, then power loss on all six | 0 violations in 55,710 checked transactions. No operation failed in the single-machine faults, and `publish` p99 was above 1 s for 2 s in each |
+| Version 0.1's `fleet --scale 0.1 --records 1` for 85 s on 6 storage machines, with power loss on one machine, then a wiped one, then power loss on all six | 0 violations in 55,710 checked transactions. No operation failed in the single-machine faults, and `publish` p99 was above 1 s for 2 s in each |

@@ -245,7 +245,7 @@ nodes in each run, and that dominates the differences between similar variants.
 | Both (`3dab1fc`) | 97, 98.5, 99.9 | 99.9, 99.7, 100 | 100 | 96, 99.9, 99.8 |
 | **Both, from 50 ms, with a paced catch-up** | 98, 99.9, 99.97 | 99.95, 100, 100 | 100 | 99.6, 100, 99.5 |
 
-[Three alternating runs](first-release-runs.md#overload-and-the-loss-of-a-storage-node) of the old and the final code confirmed the first and last rows.
+[Three alternating runs](version-0.1-runs.md#overload-and-the-loss-of-a-storage-node) of the old and the final code confirmed the first and last rows.
 
 I expected the clients' hedges to be the main cause. **Limiting them cures nothing**: a store that queues without bound has no goodput
 to recover with. The three store changes were not measured apart.

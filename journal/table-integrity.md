@@ -6,7 +6,7 @@ not be decoded could not be removed. A restarted older release rebuilt a dropped
 
 ## Which entries does a record own?
 
-The first release recomputed them from the old value, which trusts the codec and the function.
+Version 0.1 recomputed them from the old value, which trusts the codec and the function.
 
 | Option | Verdict |
 | --- | --- |
@@ -17,7 +17,7 @@ The first release recomputed them from the old value, which trusts the codec and
 
 Virtual time at 50 ms per request, `TestFeaturesAtScale`, 100,000 records in 100 orgs, two indexes:
 
-| | First release | With manifests |
+| | Version 0.1 | With manifests |
 | --- | --- | --- |
 | Indexed put, cold | 250 ms, 7 GETs, 5 PUTs | The same |
 | Unique build | 34.5 s, 5,572 PUTs | 34.5 s, 6,217 PUTs |

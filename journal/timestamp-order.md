@@ -49,7 +49,7 @@ stand. The convergent clock stays for those stores, and for offsets within the t
 
 ## Timestamps that are already ahead
 
-An import keeps its timestamps, and the first release could leave a head a day ahead. Any head can therefore be ahead, on any store.
+An import keeps its timestamps, and version 0.1 could leave a head a day ahead. Any head can therefore be ahead, on any store.
 `AsOf` such a commit was refused if the store reported its time and that head was not among the first 64, or if the instance's directory lacked it. The search now covers all heads,
 so a timestamp that is really in the future costs a GET of each before it is refused.
 

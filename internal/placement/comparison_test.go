@@ -10,7 +10,7 @@ import (
 
 var comparedMemberCount = flag.Int("placement.members", 60, "fleet size in TestStoredAssignmentMovesLessThanComputedOnes")
 
-// computeByHash is the placement of the second release.
+// computeByHash is the placement of version 0.2.
 func computeByHash(ids []MemberID, loads []UnitLoad) map[uint64]MemberID {
 	owners := map[uint64]MemberID{}
 	for _, load := range loads {

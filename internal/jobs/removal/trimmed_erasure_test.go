@@ -31,7 +31,7 @@ func TestIncrementCarriesErasureOfTrimmedVersions(t *testing.T) {
 		_, err = admin.ImportRecords(ctx, restored.GetStore(), bytes.NewReader(full.Bytes()), admin.ImportOptions{JobID: jobtest.NewID(), Increments: []io.ReadSeeker{bytes.NewReader(increment.Bytes())}})
 		d.requireError(err, nil)
 		restored.requireSecretCount(0)
-		// A continuation has no trimmed floors, and the third release's import ignores them. Both need the erasure's floor.
+		// A continuation has no trimmed floors, and version 0.3's import ignores them. Both need the erasure's floor.
 		if !hasErasureFloor(t, increment.Bytes()) {
 			t.Errorf("the increment has no floor of an erasure with a timestamp:\n%s", &increment)
 		}

@@ -15,7 +15,7 @@ func (timeReportingStore) GetTimeBounds() (bounds objectstore.TimeBounds, isKnow
 	return objectstore.TimeBounds{Earliest: time.Now(), Latest: time.Now()}, true
 }
 
-// The writer ignores the store's time, as the first release does.
+// The writer ignores the store's time, as version 0.1 does.
 func TestReadAcceptsFutureTimestampOfCommitInLastOfManyPartitions(t *testing.T) {
 	var separators []string
 	for index := range 300 {

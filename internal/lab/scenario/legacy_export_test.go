@@ -12,7 +12,7 @@ import (
 	"github.com/nuvola-fleet/ledger/objectstore/memstore"
 )
 
-// The third release refuses a line with an unknown field. It would import these as deletions otherwise.
+// Version 0.3 refuses a line with an unknown field. It would import these as deletions otherwise.
 func TestExportMarksDeletedLegacyRecordForEarlierReleases(t *testing.T) {
 	runOnUpgradedDatabase(t, func(c *cluster, _ string) {
 		c.operator.commitTransaction(deleteRange("b", "c"))

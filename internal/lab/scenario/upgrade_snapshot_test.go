@@ -10,7 +10,7 @@ import (
 	"github.com/nuvola-fleet/ledger/admin"
 )
 
-// The first release can commit below any timestamp that its heads have not stored.
+// Version 0.1 can commit below any timestamp that its heads have not stored.
 func TestPendingUpgradeRefusesReadsAtUnstoredTimestamp(t *testing.T) {
 	runAsCanaryInBothModes(t, func(c *cluster, canary *instance) {
 		ctx := c.t.Context()

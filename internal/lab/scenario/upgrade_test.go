@@ -135,7 +135,7 @@ func TestCanaryBesideLegacyWriterFailsUntilUpgradeIsFinal(t *testing.T) {
 	})
 }
 
-// Instances of the first release may be running, however long they have been idle.
+// Instances of version 0.1 may be running, however long they have been idle.
 func TestIdleLegacyDatabaseKeepsItsFormatUntilUpgradeIsFinal(t *testing.T) {
 	runAsCanaryInBothModes(t, func(c *cluster, canary *instance) {
 		ctx := c.t.Context()

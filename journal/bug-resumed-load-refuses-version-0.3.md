@@ -1,11 +1,11 @@
-# An import of the third release cannot always be resumed
+# An import of version 0.3 cannot always be resumed
 
 **Found by** an independent model-run test of 0c3a44b0.
 
-**How it shows.** fa7faaa was killed while it imported an export and an increment with one deletion, without history. This release refused the same command with `ErrInvalidArgument` at 7 of 10 kill points.
+**How it shows.** fa7faaa was killed while it imported an export and an increment with one deletion, without history. Version 0.4 refused the same command with `ErrInvalidArgument` at 7 of 10 kill points.
 Nothing is lost: repeat the command with fa7faaa, or import into an empty location.
 
-**Cause.** fa7faaa loads the tombstone, and this release omits it. 0c3a44b0 refuses every stored head with other versions, to keep [trimmed values](bug-resumed-load-keeps-trimmed-value.md) out.
+**Cause.** fa7faaa loads the tombstone, and version 0.4 omits it. 0c3a44b0 refuses every stored head with other versions, to keep [trimmed values](bug-resumed-load-keeps-trimmed-value.md) out.
 
 **Failed attempt.** In f5a2ec5c, the load started again under a new database ID. It copied the old record to `imports/DIGEST-ID`, so that sweeps and erasures reclaimed those objects,
 and replaced `imports/DIGEST`. If the superseded attempt stored the descriptor first, its record was put back. An independent model-run test of restores found two regressions, each worse than the refusal, so it was reverted.

@@ -1,4 +1,4 @@
-# The third release imported deleted legacy keys as deletions
+# Version 0.3 imported deleted legacy keys as deletions
 
 **Found by** a model-run review of the rollback, and reproduced with both commands.
 
@@ -11,4 +11,4 @@ Backups lack the field, because they are restored only into a new database.
 
 **Test.** `TestExportMarksDeletedLegacyRecordForEarlierReleases` fails without the fix.
 
-**Cost.** Such an export needs this release's `import`, even for a new database.
+**Cost.** Such an export needs version 0.4's `import`, even for a new database.

@@ -1,6 +1,6 @@
-# Task costs of the second release
+# Task costs of version 0.2
 
-These runs are from the second release. [Task costs](../docs/benchmarks/task-costs.md) has the present figures, mostly at smaller sizes. Unless stated otherwise, the store has the standard profile.
+These runs are from version 0.2. [Task costs](../docs/benchmarks/task-costs.md) has the present figures, mostly at smaller sizes. Unless stated otherwise, the store has the standard profile.
 
 ## Feeds beside the `fleet` workload
 

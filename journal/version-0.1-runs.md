@@ -1,6 +1,6 @@
-# The runs of the first release
+# The runs of version 0.1
 
-These are the comparisons, load steps and fault runs behind the first release's figures in [Performance](../docs/performance.md).
+These are the comparisons, load steps and fault runs behind version 0.1's figures in [Performance](../docs/performance.md).
 All are in store-only mode, on the store stand-in. Misses are bold.
 
 ## One machine
@@ -118,7 +118,7 @@ whose host withheld CPU time. "Steal" is that time as a share of all 32 cores ov
 600 instances held 6,000 publishes and 80,000 reads per second for 10 minutes, and answered all but 20 of 3.6 million publishes.
 **The `publish` p99 was 491 ms, against a target of 400.** No run had a violation; the final check covered 5.0 million transactions.
 
-**The first release itself did not run on several machines.** It has later changes for the tail, the bill, the
+**Version 0.1 itself did not run on several machines.** It has later changes for the tail, the bill, the
 reads of large orgs and the overload, which [one machine](#one-machine) and [virtual time](#virtual-time) measure.
 
 The machines are AMD EPYC virtual machines on shared hosts: 60 clients of 6 cores and 80 storage nodes of 4. Their network adds
@@ -177,7 +177,7 @@ A p99 of "none" means that more than 1% of the publishes had no answer in 5 s.
 ![publish latency and rate in each second of the run](images/fault-timeline.svg)
 
 The failures of the last two phases came from three shards. The same state
-[reproduces on one machine](#overload-and-the-loss-of-a-storage-node) with the older code, and not with the first release.
+[reproduces on one machine](#overload-and-the-loss-of-a-storage-node) with the older code, and not with version 0.1.
 
 ### An empty database
 

@@ -1,4 +1,4 @@
-# An idempotent call of the first release committed twice
+# An idempotent call of version 0.1 committed twice
 
 **Found by** an independent model-run test of backups, and a model-run reproduction of suspected bugs.
 
@@ -8,7 +8,7 @@ After an import or a restore, the repetition committed again.
 | Cause | Fix | Test, which failed before |
 | --- | --- | --- |
 | An instance learned only at its start whether the database has values of format 1 | It declares a fence while it knows of none. An import raises that fence, and the instance then reads the marker again | `TestRunningInstanceFindsDeletedLegacyRecordAfterImport` |
-| Trimming kept a stub for an insert, but the first release imported with puts | It keeps one for both | `TestRetentionKeepsImportedLegacyCallCommitted` |
+| Trimming kept a stub for an insert, but version 0.1 imported with puts | It keeps one for both | `TestRetentionKeepsImportedLegacyCallCommitted` |
 | A bulk load set that flag two PUTs after the database had become visible. Found by an independent model-run test of the operator's tools | The marker is created with the flag. An instance that finds no marker reads the load's announcement | `TestImportThatStopsAfterDescriptorKeepsLegacyRecords` |
 | An import dropped the `legacy` flag of a stub | It keeps the flag | The same |
 | An export without history had no deleted keys, and an increment replaced the record by its tombstone | Both keep the version without its value | `TestRestoreWithoutHistoryKeepsDeletedLegacyRecord` |
