@@ -73,6 +73,11 @@ func (m *Manager) routePosition(ctx context.Context, start string, position dire
 // head is still the owner at each instant at which its lower neighbor ends at that key.
 func (m *Manager) findSuccessor(ctx context.Context, view *View, needed demand) (*View, error) {
 	position := directory.Position{Key: view.Keys.Start, IsBefore: true}
+	if m.Peers != nil {
+		if lowerStart, err := m.Directory.FindStart(ctx, position); err == nil { // The search below reports an error.
+			m.Peers.SliceMaps.RecordMerge(lowerStart, view.Keys.Start)
+		}
+	}
 	if view.Phase == head.PhaseFrozen {
 		lower, err := m.loadPosition(ctx, position, needed)
 		if err != nil || lower.Keys.End != view.Keys.Start {

@@ -150,11 +150,30 @@ func (c *Client) loadPartialView(ctx context.Context, query *headQuery) (*delive
 	return view, err
 }
 
+// selectQueryReplica returns the replica for query, whose head has the map known, or the zero value for the owner.
+//
+// From the Freeze of a head, each of its reads also goes to its lower neighbor, whose map lacks those keys. The owner of that
+// cannot serve the reads of all replicas, and would delay the Absorb. So they stay with their replicas, which the next map inherits.
+func (c *Client) selectQueryReplica(known slicing.Map, query *headQuery) replica {
+	keys := query.extent.Keys
+	if !query.suitsReplica() || c.Mesh.IsIsolated() {
+		return replica{}
+	}
+	if !known.OverlapsKeys(keys) {
+		if known = c.sliceMaps.getUpperMap(query.start); known.OverlapsKeys(keys) {
+			query.acceptsLease = false // The head may not own the keys of a sub-lease yet.
+		}
+	}
+	if !known.OverlapsKeys(keys) || !known.GetKeys().ContainsRange(keys) {
+		return replica{}
+	}
+	return c.selectReplica(known, tree.SectionLive, keys, query.extent.Reverse)
+}
+
 // sendQuery calls a replica of the first key of query, or else the owner. It returns the encoded view.
 func (c *Client) sendQuery(ctx context.Context, query *headQuery) (*codec.Decoder, replica, error) {
 	known := c.sliceMaps.GetSliceMap(query.start)
-	if target := c.selectReplica(known, tree.SectionLive, query.extent.Keys, query.extent.Reverse); target.slice != nil &&
-		query.suitsReplica() && known.GetKeys().ContainsRange(query.extent.Keys) {
+	if target := c.selectQueryReplica(known, query); target.slice != nil {
 		d, err := c.callReplica(ctx, target, methodReadReplica, c.encodeSlicedQuery(ctx, query, known.Version, target.slice.Units[target.index]))
 		if err != nil {
 			return nil, target, err

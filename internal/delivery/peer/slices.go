@@ -43,6 +43,8 @@ type knownMap struct {
 	slicing.Map
 	// beforeSplit has the slices from before the head's last split, which the new heads inherit.
 	beforeSplit []slicing.Slice
+	// upperStart is set for a head without slices that is absorbing the head at that key.
+	upperStart string
 }
 
 type sampledHead struct {
@@ -81,10 +83,36 @@ func (m *SliceMaps) StoreSliceMap(start string, next slicing.Map) {
 		if len(known.Slices) > 0 && len(next.Slices) > 0 && !next.GetKeys().ContainsRange(known.GetKeys()) {
 			known.beforeSplit = known.Slices
 		}
-		start = strings.Clone(start)
-		m.byStart.Store(start, knownMap{next, known.beforeSplit})
-		m.storeOrder.Add(start, struct{}{})
+		m.storeMapLocked(start, knownMap{Map: next, beforeSplit: known.beforeSplit})
 	}
+}
+
+func (m *SliceMaps) storeMapLocked(start string, known knownMap) {
+	start = strings.Clone(start)
+	m.byStart.Store(start, known)
+	m.storeOrder.Add(start, struct{}{})
+}
+
+// RecordMerge reports that the head at lowerStart absorbs the one at upperStart. Without slices, its map does not show where it ended.
+func (m *SliceMaps) RecordMerge(lowerStart, upperStart string) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if known := m.getKnownMap(lowerStart); len(known.Slices) == 0 && known.upperStart != upperStart {
+		known.upperStart = strings.Clone(upperStart)
+		m.storeMapLocked(lowerStart, known)
+	}
+}
+
+// getUpperMap returns the map of the head that followed the one at start when that got its map.
+func (m *SliceMaps) getUpperMap(start string) slicing.Map {
+	known := m.getKnownMap(start)
+	if len(known.Slices) > 0 {
+		known.upperStart = known.GetKeys().End
+	}
+	if known.upperStart == "" {
+		return slicing.Map{}
+	}
+	return m.getMap(known.upperStart)
 }
 
 // putLaterMap appends the map of the head at start if the receiver, which has knownVersion, lacks it. Otherwise it appends the zero Map.
@@ -143,6 +171,8 @@ func (m *SliceMaps) recordLoad(owned *head.Slice, load slicing.Load) {
 // listInheritedSlices returns the slices of current, and those of the head that owned was split from or has absorbed.
 func (m *SliceMaps) listInheritedSlices(current slicing.Map, owned *head.Slice) []slicing.Slice {
 	switch {
+	case len(current.Slices) == 0 && m.getUpperMap(owned.Keys.Start).OverlapsKeys(owned.Keys):
+		return m.getUpperMap(owned.Keys.Start).Slices
 	case current.Version == 0:
 		parent := m.getKnownMap(owned.Parent)
 		if parent.FindSlice(tree.SectionLive, owned.Keys, false) == nil {
@@ -152,7 +182,7 @@ func (m *SliceMaps) listInheritedSlices(current slicing.Map, owned *head.Slice) 
 			return slice.Keys.Start < owned.Keys.Start // Its replicas stay with the lower head.
 		})
 	case len(current.Slices) > 0 && !current.GetKeys().ContainsRange(owned.Keys):
-		return slices.Concat(current.Slices, m.getMap(current.GetKeys().End).Slices)
+		return slices.Concat(current.Slices, m.getUpperMap(owned.Keys.Start).Slices)
 	}
 	return current.Slices
 }

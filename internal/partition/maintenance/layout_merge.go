@@ -164,8 +164,9 @@ func (l *Layout) serveReservation(ctx context.Context, d *codec.Decoder, e *code
 		return err
 	}
 	conditions := l.getConditions()
-	isAccepted := view.Keys == keys && conditions.FitsOneHead(conditions.GetPeakDemand(view.Head)+demand) && l.pauseFlushes(view, minRevision) != nil
+	isAccepted := view.Keys == keys && !conditions.IsOverloaded && conditions.FitsOneHead(conditions.GetPeakDemand(view.Head)+demand) && l.pauseFlushes(view, minRevision) != nil
 	if isAccepted {
+		l.service.peers.SliceMaps.RecordMerge(keys.Start, keys.End)
 		view, err = l.waitForLastFlush(ctx, view)
 	}
 	e.PutBool(isAccepted && view != nil)

@@ -40,6 +40,11 @@ func (m Map) GetKeys() keyrange.Range {
 	return keyrange.Range{Start: m.Slices[0].Keys.Start, End: m.Slices[len(m.Slices)-1].Keys.End}
 }
 
+// OverlapsKeys reports whether a slice has any of keys.
+func (m Map) OverlapsKeys(keys keyrange.Range) bool {
+	return len(m.Slices) > 0 && m.GetKeys().OverlapsRange(keys)
+}
+
 // FindSlice returns the slice that has the first of keys in scan order, or nil. keys are those of the tree section.
 func (m Map) FindSlice(section tree.Section, keys keyrange.Range, isReverse bool) *Slice {
 	index := sort.Search(len(m.Slices), func(index int) bool {
