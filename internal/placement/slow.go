@@ -73,12 +73,24 @@ func (t *Tracker) updatePeakSlowdowns(states []MemberState, now time.Time) {
 	}
 }
 
-// stay is the time for which a head remains with its owner, however slow that is.
+// stay is the time for which a head remains with a slow owner, because it may be the cause.
 type stay struct {
 	movedAt  time.Time
 	duration time.Duration
+	// sourceLag is that of the slow member that the head has left.
+	sourceLag time.Duration
 }
 
-func (s stay) extendStay(now time.Time) stay {
-	return stay{now, min(max(backoffFactor*s.duration, minStayTime), maxStayTime)}
+// extendStay returns the stay after a move from source, which may be nil. Neither a failover nor a
+// move that evens out the load shows that the unit slows its member.
+func (s stay) extendStay(source *trackedMember, now time.Time) stay {
+	if source == nil || source.isLeaving || source.isUnhealthy || source.slowSince.IsZero() {
+		return stay{movedAt: now, duration: minStayTime}
+	}
+	return stay{now, min(max(backoffFactor*s.duration, minStayTime), maxStayTime), source.report.MeanLag}
+}
+
+// isExceededBy reports whether the head does not explain the lag of its owner, which is far above that of the previous one.
+func (s stay) isExceededBy(lag time.Duration, now time.Time) bool {
+	return now.Sub(s.movedAt) >= minStayTime && getLagRatio(lag, s.sourceLag) >= slowLagRatio
 }

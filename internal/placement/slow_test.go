@@ -35,3 +35,38 @@ func TestUnitsLeaveSlowMachinesAndDoNotReturn(t *testing.T) {
 		requireNoUnits("after the loss of other members")
 	}
 }
+
+// requireHeadLeavesSlowOwner gives the owner of the first head lag, while the other members of its machine have none.
+func (f *fleetModel) requireHeadLeavesSlowOwner(t *testing.T, lag time.Duration) {
+	t.Helper()
+	unit := f.loads[0].Unit
+	owner := f.owners[unit]
+	f.members[owner].lag = lag
+	if f.runRounds(15); f.owners[unit] == owner {
+		t.Errorf("the head stays for 15 s with an owner that has lag=%v, expected a move", lag)
+	}
+}
+
+func TestMovesThatEvenOutLoadKeepNoHeadWithSlowOwner(t *testing.T) {
+	f := newFleetModel(1, 40, 6, 0)
+	unit := f.loads[0].Unit
+	for range 4 {
+		f.tracker.RecordMoves([]Unit{{unit, unit, f.owners[unit]}}, f.now)
+		f.runRounds(5)
+	}
+	f.requireHeadLeavesSlowOwner(t, 5*time.Millisecond)
+}
+
+func TestHeadThatSlowsEachOwnerLeavesMuchSlowerOne(t *testing.T) {
+	f := newFleetModel(1, 40, 6, 0)
+	for range 200 {
+		owner := f.members[f.owners[f.loads[0].Unit]]
+		owner.lag = 3 * time.Millisecond
+		f.runRounds(1)
+		owner.lag = 0
+	}
+	if f.headMoveCount != 4 {
+		t.Fatalf("headMoveCount=%d, expected 4, after which the head stays for 512 s", f.headMoveCount)
+	}
+	f.requireHeadLeavesSlowOwner(t, 20*time.Millisecond)
+}

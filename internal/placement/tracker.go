@@ -124,11 +124,7 @@ func (t *Tracker) RecordMoves(units []Unit, now time.Time) {
 	}
 	for _, unit := range units {
 		key := UnitLoad{Unit: unit.ID, Head: unit.Head}
-		previous := t.stays[key]
-		if source := t.members[unit.Member]; source == nil || source.isLeaving || source.isUnhealthy {
-			previous.duration = 0 // A failover does not show that the unit slows its member.
-		}
-		t.stays[key] = previous.extendStay(now)
+		t.stays[key] = t.stays[key].extendStay(t.members[unit.Member], now)
 	}
 }
 
@@ -202,6 +198,9 @@ func (t *Tracker) sumReports(expiredAt, now time.Time) (_ *Snapshot, medianLag t
 		if member := t.members[id]; member.reportedAt.After(expiredAt) {
 			lags = append(lags, member.report.MeanLag)
 			for _, unit := range member.report.Units {
+				if staying[unit.Unit] && t.stays[UnitLoad{Unit: unit.Unit, Head: unit.Head}].isExceededBy(member.report.MeanLag, now) {
+					staying[unit.Unit] = false
+				}
 				unit.Load += loads[unit.Unit].Load
 				loads[unit.Unit] = unit
 			}
