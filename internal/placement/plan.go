@@ -37,8 +37,10 @@ type planner struct {
 	workersByID map[MemberID]*worker
 	units       []*plannedUnit
 	staying     map[uint64]bool
-	// minLoad is, in balanceLoad, at or below the load of every worker that may gain a unit.
-	minLoad float64
+	// candidates has the workers that may gain a unit. In balanceLoad they are sorted by getCost(0).
+	candidates []*worker
+	// minSlowdownCost is, in balanceLoad, the lowest of candidates. It is 0 while those are not sorted.
+	minSlowdownCost float64
 }
 
 type worker struct {
@@ -47,7 +49,7 @@ type worker struct {
 	// hasMoved means that it has gained or lost a unit in this round.
 	hasMoved                 bool
 	units                    []*plannedUnit
-	load                     float64
+	load, slowdownCost       float64
 	hostLoad                 *float64
 	headCount, busyHeadCount int
 }
@@ -94,7 +96,9 @@ func newPlanner(table *Table, snapshot *Snapshot) *planner {
 			hostLoads[state.Host] = new(float64)
 		}
 		w := &worker{MemberState: state, isDrained: table.IsDrained(state.ID), hostLoad: hostLoads[state.Host]}
-		w.IsReady = w.IsReady && !w.isDrained
+		if w.IsReady, w.slowdownCost = w.IsReady && !w.isDrained, getSlowdownCost(&state); w.IsReady {
+			p.candidates = append(p.candidates, w)
+		}
 		p.workers, p.workersByID[state.ID] = append(p.workers, w), w
 	}
 	return p
@@ -117,8 +121,13 @@ func (w *worker) countUnit(unit *plannedUnit, sign int) {
 }
 
 // getSlowdownCost keeps an idle member of a slow machine from looking like the best destination.
-func (w *worker) getSlowdownCost() float64 {
-	return math.Sqrt(w.Slowdown) * math.Pow(max(w.PeakSlowdown/maxSpareSlowdown, 1), slowMemberRatio)
+func getSlowdownCost(state *MemberState) float64 {
+	return math.Sqrt(state.Slowdown) * math.Pow(max(state.PeakSlowdown/maxSpareSlowdown, 1), slowMemberRatio)
+}
+
+// getCost returns the cost of w as the destination of a unit with unitLoad.
+func (w *worker) getCost(unitLoad float64) float64 {
+	return (w.load + unitLoad + hostLoadShare**w.hostLoad) * w.slowdownCost
 }
 
 // isSlowFor reports whether unit should leave w for a faster member, even if w has no other. A head may be the cause of its owner's lag.
@@ -181,10 +190,9 @@ func (p *planner) addUnits(loads []UnitLoad, getHealth HealthFunc, addsNewUnits 
 func (p *planner) reassignUnits(orphans []*plannedUnit, getHealth HealthFunc) {
 	slices.SortStableFunc(orphans, func(first, second *plannedUnit) int { return cmp.Compare(second.load, first.load) })
 	var displaced []*plannedUnit
-	acceptAll := func(*worker) bool { return true }
 	for _, unit := range orphans {
 		server, best := p.findServer(unit.ID, getHealth), p.findDestination(unit, acceptAll)
-		if server != nil && best != nil && server.getSlowdownCost() > slowMemberRatio*best.getSlowdownCost() {
+		if server != nil && best != nil && server.slowdownCost > slowMemberRatio*best.slowdownCost {
 			server = nil
 		}
 		// The replicas of a member move more cheaply than its only head.
@@ -209,17 +217,22 @@ func isGain(sourceLoad, destinationLoad float64) bool {
 	return destinationLoad < gainRatio*sourceLoad-busyLoad
 }
 
-// findDestination returns the ready and eligible worker with the most spare capacity for unit, or nil.
+func acceptAll(*worker) bool { return true }
+
+// findDestination returns the eligible candidate with the most spare capacity for unit, or nil.
 func (p *planner) findDestination(unit *plannedUnit, isEligible func(*worker) bool) (best *worker) {
 	var bestCost float64
 	var bestHasConflict bool
 	isBusyHead := unit.isBusyHead()
-	for _, w := range p.workers {
+	for _, w := range p.candidates {
+		if best != nil && !bestHasConflict && p.minSlowdownCost > 0 && w.getCost(0)+unit.load*p.minSlowdownCost > bestCost {
+			break // That is a lower bound for the remaining candidates too.
+		}
 		hasConflict := isBusyHead && w.busyHeadCount > 0
-		if !w.IsReady || best != nil && hasConflict && !bestHasConflict {
+		if best != nil && hasConflict && !bestHasConflict {
 			continue
 		}
-		cost := (w.load + unit.load + hostLoadShare**w.hostLoad) * w.getSlowdownCost()
+		cost := w.getCost(unit.load)
 		isBetter := best == nil || hasConflict != bestHasConflict || cost < bestCost || cost == bestCost && best.StartedAt.Before(w.StartedAt)
 		if isBetter && w.ID != unit.Member && isEligible(w) {
 			best, bestCost, bestHasConflict = w, cost, hasConflict
@@ -231,7 +244,7 @@ func (p *planner) findDestination(unit *plannedUnit, isEligible func(*worker) bo
 // balanceLoad moves units from the most loaded workers for which that is a gain.
 func (p *planner) balanceLoad() {
 	remainingCount := 1 + len(p.workers)/membersPerMove
-	p.updateMinLoad()
+	p.sortCandidates()
 	for _, source := range slices.SortedStableFunc(slices.Values(p.workers), func(first, second *worker) int { return cmp.Compare(second.load, first.load) }) {
 		for !source.hasMoved && (source.isDrained || (len(source.units) > 1 || source.IsSlowOwner || source.IsSlow) && remainingCount > 0) {
 			unit, destination := p.selectMove(source)
@@ -244,17 +257,17 @@ func (p *planner) balanceLoad() {
 				source.hasMoved, destination.hasMoved = source.isDrained || !source.isCrowded(), true
 				remainingCount--
 			}
-			p.updateMinLoad()
+			p.sortCandidates()
 		}
 	}
 }
 
-func (p *planner) updateMinLoad() {
-	p.minLoad = math.Inf(1)
-	for _, w := range p.workers {
-		if w.IsReady && !w.hasMoved {
-			p.minLoad = min(p.minLoad, w.load)
-		}
+// sortCandidates lets findDestination end after a few workers. It must follow each change of a load.
+func (p *planner) sortCandidates() {
+	p.candidates, p.minSlowdownCost = slices.DeleteFunc(p.candidates, func(w *worker) bool { return w.hasMoved }), math.Inf(1)
+	slices.SortStableFunc(p.candidates, func(first, second *worker) int { return cmp.Compare(first.getCost(0), second.getCost(0)) })
+	for _, w := range p.candidates {
+		p.minSlowdownCost = min(p.minSlowdownCost, w.slowdownCost)
 	}
 }
 
@@ -269,21 +282,19 @@ func (p *planner) selectMove(source *worker) (best *plannedUnit, bestDestination
 		isAlone := !slices.ContainsFunc(source.units, func(other *plannedUnit) bool { return other != unit && other.load >= busyLoad })
 		if source.isSlowFor(unit) && (!p.staying[unit.ID] || source.IsOnSlowHost) {
 			if faster := p.findDestination(unit, func(w *worker) bool {
-				return !w.hasMoved && w.busyHeadCount == 0 && w.Slowdown <= 1 && w.PeakSlowdown < slowLagRatio && w.HasSpareCPU && (w.load < unit.load || source.IsSlow)
+				return w.busyHeadCount == 0 && w.Slowdown <= 1 && w.PeakSlowdown < slowLagRatio && w.HasSpareCPU && (w.load < unit.load || source.IsSlow)
 			}); faster != nil {
 				return unit, faster
 			}
 		}
-		// In a balanced fleet the last test excludes nearly all units, each of which would take a search of all workers.
-		sharesOwner := unit.isBusyHead() && source.busyHeadCount > 1
-		if !source.isDrained && (unit.load < busyLoad || isAlone || !sharesOwner && !isGain(sourceLoad, p.minLoad+unit.load)) {
+		if !source.isDrained && (unit.load < busyLoad || isAlone) {
 			continue
 		}
-		destination := p.findDestination(unit, func(w *worker) bool { return !w.hasMoved })
+		destination := p.findDestination(unit, acceptAll)
 		if destination == nil {
 			continue
 		}
-		separatesHeads := sharesOwner && destination.busyHeadCount == 0
+		separatesHeads := unit.isBusyHead() && source.busyHeadCount > 1 && destination.busyHeadCount == 0
 		joinsHeads := unit.isBusyHead() && source.busyHeadCount == 1 && destination.busyHeadCount > 0
 		if !source.isDrained && !separatesHeads && (joinsHeads || !isGain(sourceLoad, destination.load+unit.load)) {
 			continue
