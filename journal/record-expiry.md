@@ -45,4 +45,15 @@ Heartbeats follow only rounds that succeed, so an older release that cannot writ
 whenever a record that the job would replace becomes due. A round therefore leaves out the keys of running imports and restores, for an hour at most, because a job can be abandoned. That check is outside the transaction,
 so a deletion in flight can still stop a job that has just started. A new job then succeeds.
 
+**Wrong guess: that postponement also protects the job's own versions.** An independent check killed a restore that had written 354 records with passed times, and canceled it. The expiry resumed when the job left
+the state `running`, and deleted all of them. The cancellation kept those deletions as later commits, so their renewed values did not return.
+
+| Option | Result |
+| --- | --- |
+| Postpone in every unfinished state, without a time limit | An abandoned job would stop the expiry of a whole tenant. The check is also outside the transaction |
+| Let the cancellation revert the expiry's deletions | Needs a stored mark on each deletion, and the record is absent meanwhile |
+| **Chosen:** the deleting transaction keeps each version that is in the batch log of an unfinished job | Depends on no clock. Other records of the tenant expire. A batch also reads the list of unfinished jobs |
+
+A kept record is skipped for a minute, so that the passes do not read it three times a second. `TestExpiryKeepsVersionThatCancellationReverts` has the case.
+
 [The journal of range deletion](range-deletion.md#cost) has the times for 200 and 200,000 due records. The effect of such a backlog on other writers was not measured.

@@ -40,6 +40,15 @@ func readOverlappingJobs(run *engine.Run, prefix string, scope keyrange.Set) (ov
 	return overlapping, err
 }
 
+// readRevertibleJobs returns the unfinished imports and restores that overlap scope.
+func readRevertibleJobs(run *engine.Run, scope keyrange.Set) ([]*Job, error) {
+	// No job precedes the finalization, whose fence refuses the run.
+	if len(scope) == 0 || run.Engine.GetResolver().Partitions.Directory.Format.IsUpgradePending() {
+		return nil, nil
+	}
+	return readOverlappingJobs(run, importDefinitionPrefix, scope)
+}
+
 // finishRemovals completes the started removals that overlap scope.
 func finishRemovals(ctx context.Context, e *engine.Engine, scope keyrange.Set) error {
 	removals, err := runReadStep(ctx, e, func(run *engine.Run) ([]*Job, error) {

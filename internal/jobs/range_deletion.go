@@ -41,11 +41,7 @@ func ListAllRevertibleDeletions(run *engine.Run, keys keyrange.Range, selectsKey
 // ListRevertibleDeletions returns up to limit selected keys whose current version is a deletion by an unfinished import or restore.
 // The commit of run fails if a job has started or has committed a batch since, so the result stays complete.
 func ListRevertibleDeletions(run *engine.Run, keys keyrange.Range, selectsKey func(string) bool, limit int) ([]string, error) {
-	// No job precedes the finalization, whose fence refuses the run.
-	if keys.IsEmpty() || run.Engine.GetResolver().Partitions.Directory.Format.IsUpgradePending() {
-		return nil, nil
-	}
-	imports, err := readOverlappingJobs(run, importDefinitionPrefix, keyrange.NewSet(keys))
+	imports, err := readRevertibleJobs(run, keyrange.NewSet(keys))
 	revertible := map[string]bool{}
 	for index := 0; index < len(imports) && err == nil; index++ {
 		err = imports[index].visitOwnDeletions(run, imports[index].Scope.IntersectRange(keys), func(key string) bool {

@@ -1,7 +1,8 @@
 // Package expiry deletes the records of a table whose time in an index has passed.
 //
 // Safety depends only on the transactions of a pass: each reads the record, and deletes it if the time in that version is
-// before the clocks of both the instance and the store. Any count of passes may run at once. election.go only avoids that.
+// before the clocks of both the instance and the store, and no unfinished job has written it.
+// Any count of passes may run at once. election.go only avoids that.
 package expiry
 
 import (
@@ -64,7 +65,7 @@ func newSweeper(e *engine.Engine, index *catalog.IndexDeclaration) (*sweeper, er
 		return nil, fmt.Errorf("%w: an expiry needs a store that reports its time (objectstore.Clock), so that one wrong clock expires nothing early", failure.ErrInvalidArgument)
 	}
 	s := &sweeper{engine: e, index: index}
-	s.deleter = recordbatch.Deleter{Engine: e, Table: index.Table, SelectRecord: s.isRecordDue, SkipRecord: s.skipRecord}
+	s.deleter = recordbatch.Deleter{Engine: e, Table: index.Table, SelectRecords: s.selectDueRecords, SkipRecord: s.skipRecord}
 	return s, nil
 }
 
@@ -149,6 +150,25 @@ func (s *sweeper) getLagSeconds() float64 {
 	return 0
 }
 
+// selectDueRecords skips the versions that a cancellation can still revert. Their deletion would be a later commit, which it keeps.
+func (s *sweeper) selectDueRecords(run *engine.Run, records []tree.Entry) ([]tree.Entry, error) {
+	var due []tree.Entry
+	for _, record := range records {
+		isDue, err := s.isRecordDue(indexing.GetRunState(run), record)
+		if err != nil {
+			return nil, err
+		}
+		if isDue {
+			due = append(due, record)
+		}
+	}
+	isRevertible, err := jobs.FindRevertibleVersions(run, due)
+	for key := range isRevertible {
+		s.skipRecord(key, nil)
+	}
+	return slices.DeleteFunc(due, func(record tree.Entry) bool { return isRevertible[record.Key] }), err
+}
+
 // isRecordDue computes the time from the version that the transaction has read, so a renewal since the listing keeps the record.
 func (s *sweeper) isRecordDue(state *indexing.RunState, record tree.Entry) (bool, error) {
 	index, err := state.BindIndex(s.index)
@@ -165,5 +185,5 @@ func (s *sweeper) isRecordDue(state *indexing.RunState, record tree.Entry) (bool
 func (s *sweeper) skipRecord(key string, err error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.skippedKeys[key], s.skipErr = true, err
+	s.skippedKeys[key], s.skipErr = true, cmp.Or(err, s.skipErr)
 }

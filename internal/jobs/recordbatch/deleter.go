@@ -24,8 +24,8 @@ const roundWidth, maxBatchSize = 4, 1024
 type Deleter struct {
 	Engine *engine.Engine
 	Table  *catalog.TableDeclaration
-	// SelectRecord, if set, decides in the transaction whether the current version of a record is deleted.
-	SelectRecord func(state *indexing.RunState, record tree.Entry) (bool, error)
+	// SelectRecords, if set, receives the current versions in the transaction, and returns those to delete.
+	SelectRecords func(run *engine.Run, records []tree.Entry) ([]tree.Entry, error)
 	// SkipRecord, if set, receives the error of a record that no transaction can delete. Otherwise that error ends the call.
 	SkipRecord func(key string, err error)
 
@@ -110,16 +110,13 @@ func (d *Deleter) deleteBatch(ctx context.Context, keys []string) (nextSize int,
 			return err
 		}
 		nextSize = catalog.GetNextPageSize(records)
+		if records = slices.DeleteFunc(slices.Clone(records), func(record tree.Entry) bool { return record.IsTombstone() }); d.SelectRecords != nil {
+			if records, err = d.SelectRecords(run, records); err != nil {
+				return err
+			}
+		}
 		for _, record := range records {
-			isSelected := !record.IsTombstone()
-			if isSelected && d.SelectRecord != nil {
-				if isSelected, err = d.SelectRecord(state, record); err != nil {
-					return err
-				}
-			}
-			if isSelected {
-				state.DeleteRecord(d.Table, record.Key)
-			}
+			state.DeleteRecord(d.Table, record.Key)
 		}
 		return nil
 	})
@@ -140,5 +137,5 @@ func (d *Deleter) deleteBatch(ctx context.Context, keys []string) (nextSize int,
 	return 0, nil
 }
 
-// ErrUnreadableRecord marks an error of SelectRecord that concerns only its record.
+// ErrUnreadableRecord marks an error of SelectRecords that concerns only one record.
 var ErrUnreadableRecord = errors.New("the record cannot be evaluated")

@@ -28,6 +28,9 @@ var expiryMutations = []Mutation{
 	{"expiry-overtakes-restore", "table", "TestExpiryDoesNotStopRestore", []Edit{
 		{"internal/jobs/expiry/pass.go", `keys = slices.DeleteFunc(keys, job.Scope.ContainsKey)`, ``},
 	}},
+	{"expiry-deletes-revertible-version", "table", "TestExpiryKeepsVersionThatCancellationReverts", []Edit{
+		{"internal/jobs/expiry/pass.go", `return isRevertible[record.Key] }`, `return false }`},
+	}},
 	{"expiry-uses-later-clock", "table", "TestOneWrongClockNeitherAdvancesNorDelaysExpiry", []Edit{expiryUsesLaterClock}},
 	{"expiry-keeps-slow-leader", "table", "TestOneWrongClockNeitherAdvancesNorDelaysExpiry", []Edit{
 		{"internal/jobs/expiry/election.go", ` || now-state.heartbeatMicros > leaderTimeout.Microseconds()`, ``},

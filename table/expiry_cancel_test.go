@@ -1,0 +1,54 @@
+package table_test
+
+import (
+	"errors"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/nuvola-fleet/ledger"
+	"github.com/nuvola-fleet/ledger/admin"
+	"github.com/nuvola-fleet/ledger/table"
+)
+
+// The restore writes a time that has passed, and then stalls for longer than the expiry waits for a job.
+func TestExpiryKeepsVersionThatCancellationReverts(t *testing.T) {
+	for _, isCanceled := range []bool{true, false} {
+		t.Run(fmt.Sprintf("isCanceled=%t", isCanceled), func(t *testing.T) {
+			runWithStoreTime(t, 2, func(t *testing.T, d deployment) {
+				db, hasStalled, renewedTime := d.openDatabase(), false, time.Now().Add(24*time.Hour)
+				before := putToken(t, db, 0, time.Now())
+				putToken(t, db, 0, renewedTime)
+				isRenewed := func() bool {
+					return requireResult(tokens.LoadRecord(t.Context(), db, getTokenKey(0)))(t).Value.ExpiresAt.Equal(renewedTime)
+				}
+				restorer := d.openDatabase(withBeforeFlip(func() {
+					if hasStalled || isRenewed() {
+						return
+					}
+					hasStalled = true
+					putToken(t, db, 2, time.Now())
+					time.Sleep(2 * time.Hour)
+					requireSuccess(t, table.ApplyExpiry(t.Context(), db, tokensByExpiry))
+					if !hasToken(t, db, 0) || hasToken(t, db, 2) {
+						t.Errorf("tokens=%t %t, expected only the one that the job has written", hasToken(t, db, 0), hasToken(t, db, 2))
+					}
+					if isCanceled {
+						requireResult(admin.CancelJob(t.Context(), db, "restore"))(t)
+					}
+				}))
+				_, err := Orgs.RestoreParent(t.Context(), restorer, getOrg(0), before.Timestamp, table.RestoreOptions{JobID: "restore"})
+				if errors.Is(err, ledger.ErrRetryable) { // The stall has outlasted the call's step.
+					_, err = Orgs.RestoreParent(t.Context(), db, getOrg(0), before.Timestamp, table.RestoreOptions{JobID: "restore"})
+				}
+				if !hasStalled || errors.Is(err, ledger.ErrJobCanceled) != isCanceled || !isCanceled && err != nil {
+					t.Fatalf("hasStalled=%t err=%v", hasStalled, err)
+				}
+				requireSuccess(t, table.ApplyExpiry(t.Context(), db, tokensByExpiry))
+				if hasToken(t, db, 0) != isCanceled || isCanceled && !isRenewed() {
+					t.Errorf("hasToken=%t, expected the renewed token after a cancellation, and none after a completion", hasToken(t, db, 0))
+				}
+			})
+		})
+	}
+}
