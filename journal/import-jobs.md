@@ -18,6 +18,9 @@ The import checks its input, copies it into a sorted spool, and runs as a [job](
 | Two imports of interleaved keys | One without `Overwrite` interrupts no other | Interrupting always, which breaks parallel imports of one data set |
 | Is `Overwrite` part of the identity? | No, so that an import can continue with it after a conflict | |
 
+**A conflict after the check leaves a job,** even if no batch has committed. An automatic cancellation of such a job was rejected. It would use up the ID, with which the caller
+continues once the conflict is removed, and would stop another process that runs the same job. The start may also have interrupted other imports, which the record explains.
+
 **Wrong guesses.**
 
 - That an equal value needs no write. If an unfinished import has written it, the cancellation of that one deletes what the completed one relied on. Such a value is now written again.

@@ -58,6 +58,10 @@ A purge takes seconds on the standby too, mostly waiting to reclaim objects. It 
 - That a scan may hold its mutex during the PUT of a block. Virtual time then stood still in two of three benchmark runs, which finished once the PUT was outside it.
 - That one check of a primary's floor is enough. The standby divides its keys differently, so each of its heads under that floor needs the check.
 
+## Several standbys
+
+The primary [stores its one successor](bug-two-standbys-are-promoted.md).
+
 ## Settings
 
 A pass carries the retention policies and the maximum clock offset. The promotion stores them. Before that, the standby removes only what the primary has removed.

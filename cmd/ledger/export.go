@@ -133,6 +133,8 @@ func explainImportError(report admin.ImportReport, err error) error {
 		return fmt.Errorf("%w; nothing was changed; to import the other records, add --skip-tables", err)
 	case errors.Is(err, ledger.ErrJobIDReused) || errors.Is(err, ledger.ErrJobCanceled) || errors.Is(err, ledger.ErrJobSuperseded) || errors.Is(err, ledger.ErrUpgradePending):
 		return err
+	case errors.Is(err, ledger.ErrReadOnly) && !errors.Is(err, ledger.ErrRetryable): // A standby refuses every repetition.
+		return err
 	case errors.Is(err, ledger.ErrKeyExists):
 		return fmt.Errorf("%w; no existing value was changed; to replace existing values, add --overwrite", err)
 	case errors.Is(err, ledger.ErrInvalidArgument) || errors.Is(err, ledger.ErrTooLarge) || errors.Is(err, ledger.ErrNewerFormat):

@@ -11,6 +11,7 @@ import (
 	"github.com/nuvola-fleet/ledger"
 	"github.com/nuvola-fleet/ledger/admin"
 	"github.com/nuvola-fleet/ledger/internal/lab/jobtest"
+	"github.com/nuvola-fleet/ledger/internal/partition/directory"
 	"github.com/nuvola-fleet/ledger/ledgertest"
 )
 
@@ -43,5 +44,11 @@ func TestImportFinishesAfterTruncationOfItsInput(t *testing.T) {
 func TestImportErrorAfterCheckDoesNotDenyCommits(t *testing.T) {
 	if message := explainImportError(admin.ImportReport{RecordCount: 1}, ledger.ErrTooLarge).Error(); strings.Contains(message, "nothing was changed") {
 		t.Errorf("message=%q, although a batch may have been committed", message)
+	}
+}
+
+func TestImportIntoStandbySuggestsNoRepetition(t *testing.T) {
+	if message := explainImportError(admin.ImportReport{RecordCount: 1}, directory.ErrStandby).Error(); strings.Contains(message, "retry") || strings.Contains(message, "same command") {
+		t.Errorf("message=%q, expected no advice to repeat the import", message)
 	}
 }
