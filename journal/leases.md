@@ -23,6 +23,12 @@ The holder computes the deadline from the later of its clock and the store's, an
 That alone would let a holder whose clock is an hour ahead block the key for an hour after its death. A waiting instance therefore also takes a lease whose renewal record it has seen unchanged
 for one duration on its monotonic clock. The holder cancels its work one duration after it *began* its last successful renewal, which is earlier.
 
+## Late renewals
+
+A renewal was a blind write of a time that its closure had computed. An independent check paused one instance before its PUT while another went on renewing. The late commit moved `ExpiresAt` back,
+and a new holder got the key 9.7 s before the end of an acknowledged renewal of 10 s. Fencing held. A renewal now reads the record that it replaces, so a late one repeats with a new time.
+Keeping the maximum of both times was the other option, but one renewal from a clock that is ahead would then outlast all correct ones.
+
 ## Cost
 
 `BenchmarkLease`: means of 30 calls on a warm instance under the standard profile, in real time at a load average of 165 on 32 cores. Each call is a GET and a PUT.

@@ -162,6 +162,9 @@ func (l *LeaseTable[K]) RenewLease(ctx context.Context, db *ledger.DB, lease Lea
 	renewed := lease
 	_, err := db.RunTransaction(ctx, func(tx *ledger.Tx) error {
 		acquisition, err := l.requireAcquisition(tx, lease)
+		if err == nil { // This read keeps a renewal that commits late from replacing a newer one.
+			_, err = l.records.GetRecords(tx, leaseKey[K]{lease.Key, true})
+		}
 		if err == nil {
 			renewed.Holder, renewed.Duration = acquisition.Holder, acquisition.Duration
 			renewed.ExpiresAt = l.writeRenewal(tx, db, renewed)

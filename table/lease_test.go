@@ -276,3 +276,22 @@ func TestConcurrentHoldersRunOneAtATime(t *testing.T) {
 		})
 	}
 }
+
+// The first renewal stalls before its commit, while another instance renews the lease.
+func TestLateRenewalDoesNotShortenLease(t *testing.T) {
+	runWithStoreTime(t, 1, func(t *testing.T, d deployment) {
+		db := d.openDatabase()
+		lease := requireResult(acquireLease(t, db, "first"))(t)
+		var renewed table.Lease[agentKey]
+		stalled := d.openDatabase(withBeforeFlip(func() {
+			if renewed.Token == 0 {
+				time.Sleep(2 * time.Second)
+				renewed = requireResult(orgLeases.RenewLease(t.Context(), db, lease))(t)
+			}
+		}))
+		late := requireResult(orgLeases.RenewLease(t.Context(), stalled, lease))(t)
+		if renewed.Token == 0 || late.ExpiresAt.Before(renewed.ExpiresAt) {
+			t.Errorf("the late renewal ends at %v, expected at least the %v of the one before it", late.ExpiresAt, renewed.ExpiresAt)
+		}
+	})
+}
