@@ -86,7 +86,8 @@ func (db *DB) ResolveToken(ctx context.Context, token string) (commit Commit, co
 
 // Tx is a read-write transaction. It is not safe for concurrent use, and panics if
 // it is used after its closure. Reads see its own writes, except appends. Writes are
-// buffered: an invalid argument or a failed condition fails the commit.
+// buffered: an invalid argument or a failed condition fails the commit. After an invalid
+// argument, reads return that error too.
 type Tx struct{ txHandle }
 
 type txHandle = engine.Handle[engine.Tx]

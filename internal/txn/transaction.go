@@ -88,6 +88,7 @@ func (t *Transaction) RequireCommitAfter(timestamp uint64) {
 func (t *Transaction) SetResult(result string) { t.result = result }
 
 // RecordError makes the transaction fail with err, unless it has failed already.
+// It then buffers no write, so the reads that would show its writes return err.
 func (t *Transaction) RecordError(err error) {
 	if t.err == nil {
 		t.err = err
@@ -296,6 +297,9 @@ func (t *Transaction) listReadKeys() (keys []string) {
 }
 
 func (t *Transaction) getEntries(ctx context.Context, keys []string, needsTimestamps bool) ([]tree.Entry, error) {
+	if t.err != nil {
+		return nil, t.err
+	}
 	defer t.addReadDuration(time.Now())
 	findOverwritten := func(key string) (tree.Entry, bool) {
 		writes := t.getEarlierWrites(key)
@@ -311,6 +315,9 @@ func (t *Transaction) getEntries(ctx context.Context, keys []string, needsTimest
 // GetRange returns the entries of scan with the transaction's own writes
 // applied, except its appends, whose keys are not known yet.
 func (t *Transaction) GetRange(ctx context.Context, scan read.Scan) ([]tree.Entry, error) {
+	if t.err != nil {
+		return nil, t.err
+	}
 	defer t.addReadDuration(time.Now())
 	var writtenKeys []string
 	for key := range t.writes {
