@@ -287,7 +287,9 @@ func (p *planner) selectMove(source *worker) (best *plannedUnit, bestDestination
 				return unit, faster
 			}
 		}
-		if !source.isDrained && (unit.load < busyLoad || isAlone) {
+		// A move delays the writes of its head. Moving the other units has the same result, and delays fewer.
+		isDominantHead := unit.isHead() && 2*unit.load > source.load
+		if !source.isDrained && (unit.load < busyLoad || isAlone || isDominantHead) {
 			continue
 		}
 		destination := p.findDestination(unit, acceptAll)

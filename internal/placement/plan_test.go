@@ -284,3 +284,17 @@ func TestHeadsOfRestartedFleetAreSeparatedInOneRound(t *testing.T) {
 		}
 	}
 }
+
+// After a split, the hash may give the owner of the busiest piece two others.
+func TestHeadWithMostOfItsOwnersLoadStaysWhileOthersMove(t *testing.T) {
+	f := newFleetModel(1, 20, 3, 0)
+	f.loads[0].Load, f.loads[1].Load, f.loads[2].Load = 300, 20, 20
+	owner := f.owners[f.loads[0].Unit]
+	for index := range f.table.Units {
+		f.table.Units[index].Member = owner
+	}
+	f.runRounds(3)
+	if headCounts, _ := f.countUnits(owner); headCounts[0] != 1 || f.owners[f.loads[0].Unit] != owner {
+		t.Errorf("headCount=%d at owner=%d, and the busiest head at %d, expected only that head at the owner", headCounts[0], owner, f.owners[f.loads[0].Unit])
+	}
+}
