@@ -100,7 +100,8 @@ func (m *Machine) earnBudget(requests []*delivery.Pending) float64 {
 	}
 	m.meanWriteCount += (writeCount - m.meanWriteCount) / budgetRevisionCount
 	// On a fast store, copies would only lengthen the wait of getBatchDelay.
-	if writeCount == 0 || m.hasFastStore() || m.hasLostRace || m.env.Settings.WritesPerPut == 0 {
+	// A PUT without forwarded writes gets its share too, because those that arrive meanwhile wait for it.
+	if m.hasFastStore() || m.hasLostRace || m.env.Settings.WritesPerPut == 0 {
 		return 0
 	}
 	return m.meanWriteCount / m.env.Settings.WritesPerPut

@@ -182,3 +182,19 @@ func TestOnlyForwardedWritesEarnBudget(t *testing.T) {
 		}
 	}
 }
+
+func TestOwnWriteToBusyHeadGetsBudget(t *testing.T) {
+	s := newScript(t)
+	for range budgetRevisionCount {
+		var requests []*delivery.Pending
+		for range 20 {
+			p := s.makeRequest(head.KindCommit, head.OperationPut, "key")
+			p.IsForwarded, requests = true, append(requests, p)
+		}
+		s.EnqueueRequests(s.now, s.stored, requests...)
+		s.completePut(requests...)
+	}
+	if budget := s.requirePut(s.enqueueAdd("own")).Plan.Budget; budget < 2 {
+		t.Errorf("budget=%v, expected at least 2 PUTs", budget)
+	}
+}
