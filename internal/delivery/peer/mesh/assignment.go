@@ -3,6 +3,7 @@ package mesh
 import (
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/nuvola-fleet/ledger/internal/base/background"
@@ -89,12 +90,26 @@ func (t *peerTable) installAssignment(assignment *placement.Assignment) {
 // GetHandoverTime returns the uptime at which this instance last gained a unit from another member, or 0.
 func (t *Topology) GetHandoverTime() time.Duration { return time.Duration(t.handoverAt.Load()) }
 
-func (c *coordinator) reloadAssignment(ctx context.Context) error {
+func (c *coordinator) loadAssignment(ctx context.Context, stored *StoredAssignment) error {
 	ctx, cancel := context.WithTimeout(ctx, c.store.GetDelay(policy.RosterChangeTimeout))
 	defer cancel()
+	return stored.LoadAssignment(ctx)
+}
+
+func (c *coordinator) reloadAssignment(ctx context.Context) error {
 	stored := NewStoredAssignment(c.store, c.names)
-	err := stored.LoadAssignment(ctx)
+	err := c.loadAssignment(ctx, stored)
 	c.table.installAssignment(stored.Assignment)
+	return err
+}
+
+// followFailover is reloadAssignment for an isolated instance, which would otherwise race with the new owners of its heads. It ignores
+// a version that leaves this instance a unit. That is a planned move, whose destination may be isolated too and never learn of it.
+func (c *coordinator) followFailover(ctx context.Context, stored *StoredAssignment) error {
+	err := c.loadAssignment(ctx, stored)
+	if !slices.ContainsFunc(stored.Units, func(unit placement.Unit) bool { return unit.Member == c.self.ID }) {
+		c.table.installAssignment(stored.Assignment)
+	}
 	return err
 }
 

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/nuvola-fleet/ledger/internal/base/background"
-	"github.com/nuvola-fleet/ledger/internal/lab/knownbug"
 	"github.com/nuvola-fleet/ledger/internal/placement"
 	"github.com/nuvola-fleet/ledger/objectstore"
 )
@@ -268,13 +267,37 @@ func TestRestartedFleetReplacesAssignment(t *testing.T) {
 }
 
 func TestIsolatedOwnerLearnsThatItsHeadHasMoved(t *testing.T) {
-	bug := knownbug.ExpectFailure(t, "isolated-owner-keeps-head")
-	runFleet(t, 0, func(_ *testing.T, f *testFleet) {
+	runFleet(t, 0, func(t *testing.T, f *testFleet) {
 		_, expected := f.startBusyFleet(8, 1)
 		owner, _ := f.separateMember(expected[0])
 		owner.node.SetCut(true, true)
 		if time.Sleep(15 * time.Second); !owner.IsIsolated() || owner.isOwnerFor(owner, 0) {
-			bug.Errorf("isIsolated=%t assignment=%+v, expected an isolated member without its head", owner.IsIsolated(), owner.getTable().Assignment)
+			t.Errorf("isIsolated=%t assignment=%+v, expected an isolated member without its head", owner.IsIsolated(), owner.getTable().Assignment)
+		}
+	})
+}
+
+// The coordinator has stored a move of one of the owner's two heads, but the cut keeps that version from all members.
+func TestIsolatedOwnerIgnoresUnpublishedMove(t *testing.T) {
+	runFleet(t, 0, func(t *testing.T, f *testFleet) {
+		members, owners := f.startBusyFleet(8, 2)
+		for _, member := range members {
+			member.node.SetCut(true, true)
+		}
+		f.waitUntil("all members are isolated", 10*time.Second, func() bool {
+			return !slices.ContainsFunc(members, func(member *testInstance) bool { return !member.IsIsolated() })
+		})
+		owner, _ := f.separateMember(owners[0])
+		stored := NewStoredAssignment(owner.store, owner.names)
+		f.waitUntil("the move is stored", time.Second, func() bool {
+			next := *owner.getTable().Assignment
+			next.Version += 2
+			next.Units = []placement.Unit{{ID: 0, Head: 0, Member: owners[1]}, {ID: 1, Head: 1, Member: owners[0]}}
+			isOwn, _ := stored.ReplaceAssignment(t.Context(), &next)
+			return isOwn
+		})
+		if time.Sleep(5 * time.Second); !owner.isOwnerFor(owner, 0) {
+			t.Errorf("assignment=%+v, expected head 0 at member %d", owner.getTable().Assignment, owners[0])
 		}
 	})
 }
