@@ -189,7 +189,7 @@ func (r *Resolver) pushStatusObject(ctx context.Context, attempt head.Attempt, t
 // AbortAttempt returns the final status of attempt, which is committed if the
 // abort came too late. wasPending reports whether this call may have aborted it.
 func (r *Resolver) AbortAttempt(ctx context.Context, attempt head.Attempt) (status head.Status, wasPending bool, err error) {
-	status, view, err := r.loadStatus(ctx, attempt, partition.Freshness{MaxAge: r.Settings.ResultRetention / 8})
+	status, view, err := r.loadStatus(ctx, attempt, r.Partitions.GetWriteBaseFreshness(r.Settings.ResultRetention/8, true))
 	if err != nil || status.State != head.StatePending {
 		return status, false, err
 	}

@@ -146,10 +146,19 @@ func (s *Submission) WaitForOutcome(ctx context.Context) (Result, error) {
 	}
 }
 
+// GetWriteBaseFreshness returns the freshness of a view that only routes a request. maxAge avoids a PUT on an outdated revision.
+// A partial view may have any age, because the owner writes on its own revision, which a slow store always makes older than maxAge.
+func (m *Manager) GetWriteBaseFreshness(maxAge time.Duration, acceptsPartialView bool) Freshness {
+	if acceptsPartialView && m.Peers != nil && !m.Peers.Mesh.IsIsolated() {
+		return Freshness{}
+	}
+	return Freshness{MaxAge: maxAge}
+}
+
 // findNextHead returns a head that has owned the routing key after last. An owner usually knows one without a GET.
 func (s *Submission) findNextHead(ctx context.Context, last *View) (*View, error) {
 	m, position := s.manager, directory.Position{Key: s.request.RoutingKey}
-	view, err := m.loadPosition(ctx, position, demand{Freshness{MaxAge: policy.MaxWriteBaseAge}, s.extent})
+	view, err := m.loadPosition(ctx, position, demand{m.GetWriteBaseFreshness(policy.MaxWriteBaseAge, s.extent != nil), s.extent})
 	if err != nil || view.IsActive() && view.TreeVersion >= last.TreeVersion && view.Keys.Start != last.Keys.Start {
 		return view, err
 	}

@@ -8,8 +8,10 @@ const (
 	FlushPauseTimeout = Timeout(4 * time.Second)
 	// MovePreparationTimeout bounds the time for which an owner delays a planned move of a head that it is splitting or merging.
 	MovePreparationTimeout = Timeout(time.Second)
-	// RerouteDelay is how long the owner of a new head waits for more requests before its first PUT.
+	// RerouteDelay is how long the idle owner of a head waits for more requests before a PUT, during the ReroutePeriod after a split.
 	RerouteDelay = Interval(4 * time.Millisecond)
+	// ReroutePeriod covers the Abort, the Prewrites and the Commit of a transaction that the split has divided.
+	ReroutePeriod = Interval(4 * ReferenceRoundTrip)
 	// OwnerLossTimeout is how long an instance in peer mode has no owner before it lays out heads for racing writers.
 	OwnerLossTimeout = 5 * time.Minute
 	// MergeWindowCount is the mean count of layout windows between the checks of a boundary.

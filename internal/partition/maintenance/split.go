@@ -17,6 +17,7 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
 	"github.com/nuvola-fleet/ledger/internal/format/tree"
 	"github.com/nuvola-fleet/ledger/internal/policy"
+	"github.com/nuvola-fleet/ledger/internal/storeio"
 	"github.com/nuvola-fleet/ledger/objectstore"
 )
 
@@ -159,12 +160,13 @@ func (s *Service) createOwnedHead(ctx context.Context, link head.Link) error {
 		defer cancel()
 		_ = s.objects.FetchInnerNodes(ctx, view.LiveRoot) // The request that needs a node reports its error.
 	})
-	view.Sequence, view.RequestedAt = s.heads.GetSequence(), time.Now()
-	if view.ETag, err = s.store.PutIdempotently(ctx, s.heads.GetName(link.Start), object.Body, objectstore.NoETag); err == nil {
+	// A hedge often has the first reply, which is a refusal. A swap also waits for the other copy, and otherwise returns the current state.
+	sequence, sentAt := s.heads.GetSequence(), time.Now()
+	current, isOwn, err := s.store.SwapObject(ctx, storeio.Swap{Name: s.heads.GetName(link.Start), Body: object.Body, ExpectedETag: objectstore.NoETag})
+	if err == nil && isOwn {
+		view.ETag, view.Sequence, view.RequestedAt = current.ETag, sequence, sentAt
 		s.unwritten.Add(strings.Clone(link.Start), struct{}{})
 		s.heads.StoreView(view)
-	} else if errors.Is(err, objectstore.ErrPreconditionFailed) {
-		return nil
 	}
 	return err
 }

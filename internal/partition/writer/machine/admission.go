@@ -39,8 +39,11 @@ func (m *Machine) EnqueueRequests(now time.Time, view *delivery.View, requests .
 
 func (m *Machine) beginBusyPeriod(now time.Time) {
 	m.view, m.group.answeredAt = m.env.Host.GetCachedView(m.start), now
-	// The requests that have waited for a split's new head arrive together. All but the first would otherwise miss its first PUT.
 	if m.env.Host.TakeCreationMark(m.start) {
+		m.reroutedAt = now
+	}
+	// Each step of the transactions that a split has rerouted arrives in a burst. All requests but the first would otherwise miss the PUT.
+	if now.Sub(m.reroutedAt) < m.env.getDelay(policy.ReroutePeriod) {
 		m.wait = wait{waitForRerouting, now.Add(m.env.getDelay(policy.RerouteDelay))}
 	}
 }

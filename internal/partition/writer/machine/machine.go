@@ -113,6 +113,8 @@ type Machine struct {
 	meanWriteCount float64
 	// lastPutAt is the start of the last PUT.
 	lastPutAt time.Time
+	// reroutedAt is when the head was new, or last answered a forwarded write with head.CodeWrongRange.
+	reroutedAt time.Time
 }
 
 // busyPeriod is the state that ends when the queue becomes empty, so that an idle Machine retains no revision or node.

@@ -6,6 +6,8 @@ import (
 
 	"github.com/nuvola-fleet/ledger/internal/delivery"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
+	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
+	"github.com/nuvola-fleet/ledger/internal/policy"
 )
 
 type timingWithRoundTrip struct {
@@ -46,4 +48,25 @@ func TestOwnerSpacesSmallPutsOnFastStore(t *testing.T) {
 			s.requirePut(queued...)
 		})
 	}
+}
+
+func TestIdleOwnerWaitsForBurstAfterReroutedWrite(t *testing.T) {
+	s := newScript(t)
+	narrowed := head.NewHead(keyrange.Range{End: "m"})
+	s.stored = delivery.NewView(narrowed, "narrowed", 0)
+	rerouted := s.makeRequest(head.KindCommit, head.OperationAdd, "z")
+	rerouted.IsForwarded = true
+	s.enqueueRequest(rerouted)
+	if requireAction[Sleep](s); rerouted.Result.Code != head.CodeWrongRange {
+		t.Fatalf("outcome=%+v, expected CodeWrongRange", rerouted.Result.Outcome)
+	}
+	first := s.enqueueAdd("a")
+	requireAction[Sleep](s)
+	second := s.enqueueAdd("b")
+	if delay := s.expireSleep(); delay != time.Duration(policy.RerouteDelay) {
+		t.Errorf("delay=%v, expected %v", delay, time.Duration(policy.RerouteDelay))
+	}
+	s.completePut(first, second)
+	s.now = s.now.Add(time.Duration(policy.ReroutePeriod))
+	s.requirePut(s.enqueueAdd("c"))
 }

@@ -28,7 +28,9 @@ func (m *Machine) settleRequests(now time.Time, view *delivery.View, requests []
 			blocked = append(blocked, p)
 		case outcome.Code != head.CodeNotApplied:
 			if p.SetOutcome(outcome, view); isForwardedWrite(p) {
-				m.forwarded.servedAt = now
+				if m.forwarded.servedAt = now; outcome.Code == head.CodeWrongRange {
+					m.reroutedAt = now
+				}
 			}
 		case now.Sub(p.EnqueuedAt) > overloadTimeout && view.Head.IsOverloaded(p.Request, m.env.Settings):
 			p.SetOutcome(view.Head.NewSpaceRefusal(p.Request, m.env.Settings), view)
