@@ -44,8 +44,28 @@ then throttled the head, down to 44 writes per second, and sent no Commit with u
 | With 16 MiB instead of 1 MiB in a flush's outstanding PUTs | 264. The flush was not the cause |
 | **The backlog rule**, four runs | 0, 0, 0 and 3 |
 
-**Still open:** all of this load goes to one head, which grows to 2.5 MB on the slow store and then splits. In the traced runs that split came after 7 s, and took the p99 to 3 s for a second. The run with 3 failures
-had an error from a piece of a split. A store that becomes over ten times slower still meets the backlog rule.
+A store that becomes over ten times slower still meets the backlog rule.
+
+### The split that follows
+
+All of this load goes to one head, which grows to 2.5 MB on the slow store and splits after 3 to 7 s. The Commits that miss the split's PUT and now span two heads must be aborted, and start again with Prewrites.
+That needs five round trips in sequence: the split, the creation of the new head, the Abort, the Prewrite and the Commit. A trace of every PUT showed up to four more:
+
+| Needless round trip | Cause | Fix |
+| --- | --- | --- |
+| A GET of the new head by its creator | An idle member hedges by its old latency estimate, and the hedge's refusal often arrives first | The creation is a swap, which waits for either copy |
+| A GET before the Commit is rerouted, and one before the Abort | They accepted a revision of 200 and 125 ms, and on this store each is older than that when its PUT returns | An owner's revision may have any age, as it only routes the request |
+| A PUT for the first request of a burst | The owner's own call arrives 2 ms before the others. The wait for those applied only to a head's first request | It applies for four round trips after any rerouted write |
+
+| | Runs with a p99 above 2 s in the first 5 s | Highest p99 |
+| --- | --- | --- |
+| Before | 21 of 44 | 2.5 s, and one run with 83 failures |
+| The first fix | 2 of 4 | 2.4 s |
+| **All three**. The last two were not measured apart | 0 of 70 | Under 2 s, and no failure |
+
+Not built: a later split, which would only move the same delay out of the measured seconds; and a Commit that needs no Abort after `CodeWrongRange`, which is unsafe once a relay or a failover has made a second copy.
+
+**Still open:** in the run with 83 failures, one PUT of the head took 2.5 s. It was probably lost, and its hedge waited for the megabytes of a running flush, by up to 1.6 s in other traces. That was 1 of 114 runs.
 
 ## The bucket limits its GETs
 

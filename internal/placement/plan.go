@@ -168,11 +168,18 @@ func (p *planner) addUnits(loads []UnitLoad, getHealth HealthFunc, addsNewUnits 
 		}
 		p.units = append(p.units, unit)
 	}
+	// A coordinator that is being cut off reaches nobody, and would otherwise assign all new units to itself.
+	getConfirmedHealth := func(id MemberID) Health {
+		if w := p.workersByID[id]; w != nil && w.IsReporting {
+			return w.Health
+		}
+		return getHealth(id)
+	}
 	for _, load := range loads {
 		if _, isAssigned := p.table.FindUnit(load.Unit); isAssigned || !addsNewUnits || load.Load < minAssignedLoad || len(p.units) >= maxUnitCount {
 			continue
 		}
-		w, unit := p.findServer(load.Unit, getHealth), &plannedUnit{Unit{ID: load.Unit, Head: load.Head}, load.Load}
+		w, unit := p.findServer(load.Unit, getConfirmedHealth), &plannedUnit{Unit{ID: load.Unit, Head: load.Head}, load.Load}
 		if w == nil {
 			continue
 		}

@@ -177,6 +177,25 @@ func TestNewUnitIsFirstAssignedWhereItIsServed(t *testing.T) {
 	}
 }
 
+// The coordinator has just been cut off. Its calls have failed over to itself, but the reports of all members are still recent.
+func TestNewUnitIgnoresUnconfirmedFailover(t *testing.T) {
+	const head = 7
+	ids := newFleetModel(1, 4, 0, 0).ids
+	snapshot, ranked := &Snapshot{Loads: []UnitLoad{{Unit: head, Head: head, Load: 100}}}, RankMembers(ids, head)
+	for _, id := range ids {
+		snapshot.Members = append(snapshot.Members, MemberState{Observation: Observation{ID: id, Health: Healthy}, IsReporting: true, IsReady: true})
+	}
+	next := PlanAssignment(NewTable(ids, &Assignment{}), func(id MemberID) Health {
+		if id == ranked[1] {
+			return Healthy
+		}
+		return Down
+	}, snapshot, true)
+	if unit, _ := next.FindUnit(head); unit.Member != ranked[0] {
+		t.Errorf("unit=%+v, expected member %d, which the hash selects", unit, ranked[0])
+	}
+}
+
 func TestHeadsLeaveSlowMachinesForFastOnes(t *testing.T) {
 	f := newFleetModel(1, 120, 20, 90)
 	slowIDs := f.ids[:24]
