@@ -78,6 +78,9 @@ const (
 	// takes over a lease that it has seen unchanged for LeaseTimeout.
 	LeaseRenewalPause = 20 * time.Millisecond
 	LeaseTimeout      = Timeout(220 * time.Millisecond)
+	// SecondRoleDelay is the time for which the combiner of one group leaves the free lease of another to
+	// other senders. With its second read of the lease, they have a lead of about two round trips.
+	SecondRoleDelay = Interval(50 * time.Millisecond)
 	// CombinerRequestTimeout bounds a request for a lease, and a combiner's read of outboxes.
 	CombinerRequestTimeout = Timeout(2 * time.Second)
 	// MaxListCount bounds a combiner's outstanding LISTs.

@@ -48,9 +48,16 @@ func (r *role) checkCPU() (isFit bool) {
 	return false
 }
 
-// shouldYieldLease reports whether this instance takes a free lease only if no other does within policy.LeaseTimeout.
-func (s *Service) shouldYieldLease() bool {
+// getYieldDuration returns for how long this instance leaves a free lease to others. The combiner of
+// another group yields only briefly, because all senders may be combiners, and their requests wait meanwhile.
+func (g *group) getYieldDuration() time.Duration {
 	var hasResigned bool
-	s.updateState(func() { hasResigned = time.Since(s.resignedAt) < policy.GroupSettlingTime })
-	return hasResigned || s.Overload.IsShortOfCPU() || s.IsCombiner()
+	g.updateState(func() { hasResigned = time.Since(g.resignedAt) < policy.GroupSettlingTime })
+	switch {
+	case hasResigned || g.Overload.IsShortOfCPU():
+		return g.getLeaseTimeout()
+	case g.IsCombiner():
+		return g.getInterval(policy.SecondRoleDelay)
+	}
+	return 0
 }

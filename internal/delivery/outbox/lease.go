@@ -18,7 +18,7 @@ import (
 func (g *group) watchLease(ctx context.Context) {
 	isVacant := true
 	for pause := time.Duration(0); g.continueWatching(background.SleepFor(ctx, pause)); {
-		requestedAt := time.Now()
+		requestedAt, timeout := time.Now(), g.getLeaseTimeout()
 		stepContext, cancel := context.WithTimeout(overload.WithPriority(ctx, overload.PriorityRead), g.store.GetDelay(policy.CombinerRequestTimeout))
 		current, err := g.store.GetObject(stepContext, g.names.GetLeaseName(g.number), objectstore.NoETag)
 		if err == nil || errors.Is(err, objectstore.ErrNotFound) {
@@ -30,12 +30,14 @@ func (g *group) watchLease(ctx context.Context) {
 			if isVacant = isVacant && lease.owner == 0; isVacant {
 				g.updateState(func() { g.vacantAt = time.Now() })
 			}
-			isStalled := requestedAt.Sub(g.leaseSeenAt) >= g.getLeaseTimeout()
-			if err = nil; isStalled || lease.owner == 0 && !g.shouldYieldLease() {
-				err = g.takeOver(stepContext, current.ETag)
+			if timeout = g.getLeaseTimeout(); lease.owner == 0 {
+				timeout = g.getYieldDuration()
+			}
+			if err = nil; max(requestedAt.Sub(g.leaseSeenAt), 0) >= timeout {
+				err, timeout = g.takeOver(stepContext, current.ETag), g.getLeaseTimeout()
 			}
 		}
-		pause = max(min(g.getLeaseTimeout()-time.Since(g.leaseSeenAt), g.store.GetDelay(policy.LeaseTimeout)), g.store.GetDelay(policy.PollInterval))
+		pause = max(min(timeout-time.Since(g.leaseSeenAt), g.store.GetDelay(policy.LeaseTimeout)), g.store.GetDelay(policy.PollInterval))
 		if err != nil {
 			g.reportFailure(ctx, "acquire lease", err)
 			pause = g.store.GetDelay(policy.CombinerRequestTimeout)

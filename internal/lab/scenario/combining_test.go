@@ -73,6 +73,25 @@ func TestKilledCombinerIsReplaced(t *testing.T) {
 	})
 }
 
+// Another sender gets the lease although it posts one round trip later. Without one, the commit does not wait for policy.LeaseTimeout.
+func TestCombinerYieldsFreeLeaseOfAnotherGroupBriefly(t *testing.T) {
+	for senderCount := range 2 {
+		runScenario(t, threePartitions, func(c *cluster) {
+			combiner, senders := c.electCombiner(), c.openInstances(senderCount, withCombining)
+			c.markHot("b")
+			c.editHead("b", func(h *head.Head) { h.Load.Group = 2 })
+			combiner.requireValues("b=" + absent)
+			for _, sender := range senders {
+				sender.requireValues("b=" + absent)
+				time.AfterFunc(scenario.RoundTrip, func() { sender.commitValues("b/other=1") })
+			}
+			combiner.requireCommitWithin(8+2*senderCount, incrementValues("b"))
+			time.Sleep(time.Second)
+			requireEqual(c.t, "takeoverCount", combiner.getCounter("combining:takeover"), uint64(2-senderCount))
+		})
+	}
+}
+
 func TestCombinerThatIsShortOfCPUHandsOver(t *testing.T) {
 	runScenario(t, nil, func(c *cluster) {
 		limited := c.openInstance(withCombining, func(settings *config.Config) { settings.MaxSchedulingDelay = 0 })

@@ -383,7 +383,7 @@ func TestReadOfBusyHeadsStoresShortBarriers(t *testing.T) {
 
 // By default, these heads move to other groups of combiners. A move and a barrier together delay a commit for longer than either does.
 func TestReadOfMovingHeadsStoresShortBarriers(t *testing.T) {
-	checkBarriersOfBusyHeads(t, config.NewConfig().IntentExpiry, func(*config.Config) {})
+	checkBarriersOfBusyHeads(t, 15*scenario.RoundTrip, func(*config.Config) {})
 }
 
 func checkBarriersOfBusyHeads(t *testing.T, maxCommitLatency time.Duration, withGroups ledger.Option) {
