@@ -205,8 +205,12 @@ func (x *exchange) receiveReply(ctx context.Context, interrupt <-chan time.Time)
 				return result, false, x.rejection
 			}
 			x.timer.Reset(x.hedgeDelay)
-			x.hedgeDelay = min(2*x.hedgeDelay, max(policy.MaxHedgeDelay, x.hedgeDelay))
-			if x.shouldResend() {
+			isDue := x.shouldResend()
+			// Other instances wait for a shared request, so its refusals and withheld hedges do not postpone its next hedge.
+			if !x.isShared || isDue && x.outstandingCount > 0 {
+				x.hedgeDelay = min(2*x.hedgeDelay, max(policy.MaxHedgeDelay, x.hedgeDelay))
+			}
+			if isDue {
 				x.resendCount++
 				x.client.Telemetry.CountEvent(telemetry.StoreHedge)
 				return result, true, nil
@@ -269,7 +273,7 @@ func (x *exchange) shouldResend() bool {
 	switch {
 	case time.Since(x.sentAt) >= policy.MaxHedgeDelay || !isHedge && (x.isShared || x.wasRefused && x.client.Overload.MayRetryRefusal(overload.GetPriority(x.requestContext)) || x.client.Overload.Objects.IsPacedAndServed(x.name)):
 		return true
-	case !isHedge && time.Since(x.sentAt) >= x.client.Overload.Objects.LimitDelay(x.name, policy.MaxHedgeDelay):
+	case isOverdue && x.isShared, !isHedge && time.Since(x.sentAt) >= x.client.Overload.Objects.LimitDelay(x.name, policy.MaxHedgeDelay):
 		return true
 	case isHedge && !isOverdue && x.client.IsCongested(x.name):
 		return false

@@ -26,7 +26,7 @@ type Swap struct {
 	DuplicatesPut bool
 	// DuplicatesGet sends the GET after a refused PUT twice.
 	DuplicatesGet bool
-	// IsShared means that other instances wait for the PUT. Its retries need no token, and back off little.
+	// IsShared means that other instances wait for the PUT. Its retries and overdue hedges need no token, and back off little.
 	IsShared bool
 	// ReportAccepted, if set, is called when the reply to a copy of the PUT accepts it. It overrides PollsObject.
 	ReportAccepted func()

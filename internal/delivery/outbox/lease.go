@@ -105,7 +105,7 @@ func (g *group) swapLease(ctx context.Context, eTag objectstore.ETag, owner uint
 	defer cancel()
 	current, isOwn, err := g.store.SwapObject(ctx, storeio.Swap{
 		Name: g.names.GetLeaseName(g.number), Body: encodeContent(g.store, codec.KindLease, owner, nil), ExpectedETag: eTag,
-		IsShared: g.getCombinerState(g.number) == combinerIsSelf,
+		IsShared: g.CombinesGroup(g.number),
 	})
 	return current.ETag, isOwn, err
 }

@@ -126,6 +126,11 @@ func (s *Service) getCombinerState(number uint64) combinerState {
 	return combinerIsRemote
 }
 
+// CombinesGroup reports whether this instance is the combiner of a group. The number 0 means no group.
+func (s *Service) CombinesGroup(number uint64) bool {
+	return number != 0 && s.getCombinerState(number) == combinerIsSelf
+}
+
 // IsCombiner reports whether this instance is the combiner of any group.
 func (s *Service) IsCombiner() bool {
 	s.mutex.Lock()

@@ -10,6 +10,7 @@ import (
 
 	"github.com/nuvola-fleet/ledger"
 	"github.com/nuvola-fleet/ledger/internal/lab/scenario"
+	"github.com/nuvola-fleet/ledger/internal/policy"
 	"github.com/nuvola-fleet/ledger/objectstore"
 	"github.com/nuvola-fleet/ledger/objectstore/faultstore"
 	"github.com/nuvola-fleet/ledger/objectstore/memstore"
@@ -62,6 +63,29 @@ func TestSendersLeaveCongestedHeadToItsCombiner(t *testing.T) {
 		commit.requireCommit()
 		requireEqual(c.t, "senderPutCount", len(writer.GetRequests(headPut)), 0)
 	})
+}
+
+// The store refuses six PUTs of a combined head, and loses the next. Every sender waits for that PUT, whoever made its requests.
+func TestCombinerRepeatsLostPutSoonAfterRefusals(t *testing.T) {
+	for _, hasOwnRequest := range []bool{false, true} {
+		runScenario(t, threePartitions, func(c *cluster) {
+			writer, combiner, headPut := c.openInstance(withCombining), c.electCombiner(), c.matchHead(scenario.MethodPut, "a")
+			if hasOwnRequest {
+				writer = combiner
+			}
+			writer.commitValues("a=1")
+			c.markHot("a")
+			for range 6 {
+				combiner.FailRequests(scenario.MatchFirst(headPut), objectstore.ErrThrottled)
+			}
+			lostPut := combiner.SuspendRequests(scenario.MatchFirst(headPut))
+			commit := writer.startTransaction(putValues("a=2"))
+			<-lostPut.GetMatched()
+			time.Sleep((policy.OverdueHedgeDelayCount + 3) * scenario.RoundTrip)
+			c.operator.requireValues("a=2")
+			commit.requireCommit()
+		})
+	}
 }
 
 // runPoissonIncrements sends commitCount increments of one key to 5 instances. It returns

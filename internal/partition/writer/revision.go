@@ -52,7 +52,8 @@ func (t *Table) putRevision(ctx context.Context, batch *machine.Batch) (result m
 	base, plan, heads := batch.Base, batch.Plan, t.deps.Heads
 	swap := storeio.Swap{
 		Name: heads.GetName(base.Keys.Start), Body: plan.Body, ExpectedETag: base.ETag, Budget: plan.Budget,
-		IsShared: plan.IsShared, PollsObject: plan.PollsObject, DuplicatesPut: plan.DuplicatesPut, DuplicatesGet: plan.DuplicatesGet,
+		PollsObject: plan.PollsObject, DuplicatesPut: plan.DuplicatesPut, DuplicatesGet: plan.DuplicatesGet,
+		IsShared: plan.IsShared || t.Outboxes.CombinesGroup(base.Load.Group), // The posted requests wait behind those of the combiner.
 	}
 	if plan.NeedsAcceptance {
 		swap.ReportAccepted = func() { result.IsAccepted = true }
