@@ -38,11 +38,31 @@ The first two replacements were weaker, and further runs contradict both finding
 - The dip recurs. One of 93 runs had windows of 74, 61, 47, 76, 32 and 34%, with 38 unknown outcomes in one window; no other window had more than 3. The cause is unknown. A mean over 24 s hides one such window, so the test also has its bound of 40% for the first 4 s again. That run's mean, 54%, would fail too.
 - A slow commit needs both a move and the reader. Of 120 runs each, none exceeded 550 ms without the reader (94 of them had moves), none with one group, and 15 with both. `TestReadOfMovingHeadsStoresShortBarriers` keeps that case, with a bound of 1 s. One of 236 runs exceeds the original 750 ms.
 
-### Open: a combined head can stall on a saturated store
+### A move waited for a lease that every sender left to the others
 
-With 400 requests per second for a load that needs 1,000, 3 of 1,132 runs of 28 s had a window of 4 s with 9 to 36 unknown outcomes, and windows with 32 to 44% of the publishes. The PUTs of heads fall to between a
-quarter and a half, the failed commits have waited 4.5 s for another writer of the busiest head, and a takeover follows. The cause of the stall is unknown, and no script shows it.
-Those runs were all above both bounds of the test, but it can still fail for this reason.
+A trace of the slow commits showed 275 ms between the head's move and the first PUT of the new group's lease. Both senders to that head were combiners of other groups.
+A combiner left a free lease to others for a whole lease timeout, so that roles spread.
+
+| Option | Result |
+| --- | --- |
+| A sender that yields writes the head itself | Not built. At full load, 22 combiners would race with each new one, and [such races cost it its backlog](combiner-groups.md) |
+| Combiners do not yield | Not built. A seventh of the new groups would then go to an instance that has a role |
+| **A combiner yields for 50 ms and one more read. An instance that is short of CPU yields as before** | Runs above 550 ms fell from 28 of 200 to 9 of 840, with a maximum of 685 ms. The bound is 750 ms again |
+
+### A combined head stalled on a saturated store
+
+With 400 requests per second for a load that needs 1,000, 3 of 1,132 runs of 28 s had a window of 4 s with 9 to 36 unknown outcomes. The failed commits had waited 4.5 s for the busiest head.
+That was too rare to trace, so I measured the longest pause between two stored revisions of that head in each run. The four longest had one pattern: the store refused the combiner's PUT a few times, and then lost a copy or its reply.
+Each refusal had doubled the hedge delay, and the hedge needed a token, so one loss cost up to 2 s. Two or three in a row would explain 4.5 s; no trace has such a run.
+
+| Each row adds to the one above | Runs | With a pause above 1.5 s | Longest pause |
+| --- | --- | --- | --- |
+| Before | 40 | 9 | 2.7 s |
+| Only a hedge that is sent doubles the delay of a shared request, and an overdue one needs no token | 60 | 2 | 2.5 s |
+| A combiner's PUT is shared even if it has only that instance's requests | 60 | 2 | 2.6 s, with two losses |
+
+The 2.5 s of the second row were such a PUT. A loss still costs four hedge delays, 0.8 s here: an earlier hedge would add copies to the very object that is congested.
+`TestCombinerRepeatsLostPutSoonAfterRefusals` fails without either change.
 
 ## A fault in the order of timestamps
 
