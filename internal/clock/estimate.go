@@ -65,12 +65,13 @@ func (e *estimate) addTransition(origin timeBounds, endsAt time.Duration) bool {
 	return true
 }
 
-// getMargins returns how long this instance's time needs to reach that of any other member, and how far that may be behind, beyond fleetTolerance.
+// getMargins returns how long this instance's time needs to reach that of any other member, and how far that may be behind.
+// They omit the offsets of the wall clocks that acceptsWallClock accepts.
 func (e *estimate) getMargins(local clockSample, hasStoreTime bool) (lead, lag time.Duration) {
 	now := e.correctWallTime(local, hasStoreTime)
 	if !now.Equal(local.wallTime) {
 		fleetTime := shiftBounds(e.origin, local.uptime)
-		lead, lag = fleetTime.Latest.Sub(now)-fleetTolerance, now.Sub(fleetTime.Earliest)-fleetTolerance
+		lead, lag = fleetTime.Latest.Sub(now), now.Sub(fleetTime.Earliest)
 	}
 	if t := e.transition; t.endsAt != 0 {
 		lead = max(lead, t.origins.Latest.Add(min(local.uptime, t.endsAt)).Sub(now))

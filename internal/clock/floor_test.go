@@ -22,3 +22,15 @@ func TestWaitInTransitionOutlastsFloor(t *testing.T) {
 		}
 	}
 }
+
+// A member whose wall clock is wrong knows only bounds of the fleet's time. A PUT can be shorter than any part of them.
+func TestWaitsOfCorrectedMemberCoverItsUncertainty(t *testing.T) {
+	for _, width := range []time.Duration{time.Millisecond, 30 * time.Millisecond} {
+		earliest := time.Unix(1_000_000, 0)
+		local := clockSample{wallTime: earliest.Add(time.Hour)}
+		e := newEstimate(timeBounds{Earliest: earliest, Latest: earliest.Add(width)}, local)
+		if lead, lag := e.getMargins(local, false); lead != width/2 || lag != width/2 {
+			t.Errorf("width=%v: lead=%v lag=%v, expected %v for both", width, lead, lag, width/2)
+		}
+	}
+}
