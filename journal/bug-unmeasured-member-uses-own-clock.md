@@ -25,3 +25,13 @@ A member that has not selected its time sends one GET per second. `GetTimestamp`
 
 **Runs.** A temporary change gave each peer seed one stepping clock, with a `clockJumpRate` of 0.1 (the usual maximum is 0.02), more link cuts, and mostly two or three members.
 Before the fix, 3 of 1,000 seeds from 2000000 broke timestamp order. After it, none of the same seeds did.
+
+## A misorder of 22 µs
+
+Of 4,000 further seeds, 2003422 failed once, and passed 50 replays, which all differed. The stepping member had acknowledged a timestamp 0.56 ms before its time, and the other member's next commit took 1.9 ms in all.
+Calls had a jitter of 100 ms, so the assumption that a call is much shorter than a PUT did not hold. Two branches give this symptom:
+
+- A member with a corrected time subtracted 2 ms from the waits that cover its uncertainty. It no longer does (`TestWaitsOfCorrectedMemberCoverItsUncertainty`).
+- A wrong wall clock inside the measured bounds is accepted. To cover that, every correct clock would have to wait too, so it stays an assumption.
+
+The cause of that run is inferred: 1,500 seeds with the fastest store and that jitter passed both before and after the change.
