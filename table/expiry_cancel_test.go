@@ -16,17 +16,13 @@ func TestExpiryKeepsVersionThatCancellationReverts(t *testing.T) {
 	for _, isCanceled := range []bool{true, false} {
 		t.Run(fmt.Sprintf("isCanceled=%t", isCanceled), func(t *testing.T) {
 			runWithStoreTime(t, 2, func(t *testing.T, d deployment) {
-				db, hasStalled, renewedTime := d.openDatabase(), false, time.Now().Add(24*time.Hour)
+				db, renewedTime := d.openDatabase(), time.Now().Add(24*time.Hour)
 				before := putToken(t, db, 0, time.Now())
 				putToken(t, db, 0, renewedTime)
 				isRenewed := func() bool {
 					return requireResult(tokens.LoadRecord(t.Context(), db, getTokenKey(0)))(t).Value.ExpiresAt.Equal(renewedTime)
 				}
-				restorer := d.openDatabase(withBeforeFlip(func() {
-					if hasStalled || isRenewed() {
-						return
-					}
-					hasStalled = true
+				err := d.restoreWithHook(t, before.Timestamp, func() bool { return !isRenewed() }, func() {
 					putToken(t, db, 2, time.Now())
 					time.Sleep(2 * time.Hour)
 					requireSuccess(t, table.ApplyExpiry(t.Context(), db, tokensByExpiry))
@@ -36,13 +32,12 @@ func TestExpiryKeepsVersionThatCancellationReverts(t *testing.T) {
 					if isCanceled {
 						requireResult(admin.CancelJob(t.Context(), db, "restore"))(t)
 					}
-				}))
-				_, err := Orgs.RestoreParent(t.Context(), restorer, getOrg(0), before.Timestamp, table.RestoreOptions{JobID: "restore"})
+				})
 				if errors.Is(err, ledger.ErrRetryable) { // The stall has outlasted the call's step.
 					_, err = Orgs.RestoreParent(t.Context(), db, getOrg(0), before.Timestamp, table.RestoreOptions{JobID: "restore"})
 				}
-				if !hasStalled || errors.Is(err, ledger.ErrJobCanceled) != isCanceled || !isCanceled && err != nil {
-					t.Fatalf("hasStalled=%t err=%v", hasStalled, err)
+				if errors.Is(err, ledger.ErrJobCanceled) != isCanceled || !isCanceled && err != nil {
+					t.Fatalf("err=%v, expected ErrJobCanceled only after a cancellation", err)
 				}
 				requireSuccess(t, table.ApplyExpiry(t.Context(), db, tokensByExpiry))
 				if hasToken(t, db, 0) != isCanceled || isCanceled && !isRenewed() {

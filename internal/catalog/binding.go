@@ -106,6 +106,9 @@ func (c *Catalog) BindTable(d *TableDeclaration) (*BoundTable, error) {
 
 // newUndeclaredIndexError never advises the drop of a unique index, on which the other releases rely.
 func newUndeclaredIndexError(d *TableDeclaration, stored *StoredIndex) error {
+	if d.HasCopiedValues { // d is the stored table at the start of an import or restore.
+		return fmt.Errorf("%w: index %q was added to table %q during this call; wait until it is built, and pass the table's declaration in the option Tables", ErrSchemaMismatch, stored.Name, d.Name)
+	}
 	advice := fmt.Sprintf("deploy a release that declares it or, to roll it back for all releases, run: ledger table drop-index %s %s --job ID", d.Name, stored.Name)
 	if (tabletype.IndexInfo{Definition: stored.Definition}).IsUnique() {
 		advice = "it keeps values unique, so deploy a release that declares it"

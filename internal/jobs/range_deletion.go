@@ -68,7 +68,7 @@ func (j *Job) visitOwnDeletions(run *engine.Run, scope keyrange.Set, visit func(
 	}
 	// deletedKey is the key of the last version, if that is a deletion by j.
 	deletedKey, needsMore := "", true
-	err = j.scanVersions(run.Context, scope, func(version tree.Entry) bool {
+	_, err = j.scanVersions(run.Context, scope, func(version tree.Entry) bool {
 		if deletedKey != "" && deletedKey != version.Key {
 			needsMore = visit(deletedKey)
 		}

@@ -4,9 +4,11 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"slices"
 
 	"github.com/nuvola-fleet/ledger/internal/base/background"
 	"github.com/nuvola-fleet/ledger/internal/base/failure"
+	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
 	"github.com/nuvola-fleet/ledger/internal/format/tree"
 	"github.com/nuvola-fleet/ledger/internal/read"
@@ -31,6 +33,9 @@ type Reversal struct {
 type CancellationResult struct {
 	// UnrevertedCount counts the keys that keep the job's version, because the one before it has been erased or trimmed.
 	UnrevertedCount int64 `json:"unreverted_count"`
+	// IsCountIncomplete means that a retention policy has removed versions from after the job's start. A key
+	// that the job has deleted may then have no version left, and stays deleted without being counted.
+	IsCountIncomplete bool `json:"is_count_incomplete,omitempty"`
 }
 
 // ReversalScan finds what the cancellation of a job has to write. The versions of a cancellation
@@ -71,22 +76,26 @@ func (s *ReversalScan) VisitReversals(ctx context.Context, visit func(Reversal) 
 		}
 		return visitErr == nil
 	}
-	if err := s.Job.scanVersions(ctx, s.Keys, addVersion); err != nil || visitErr != nil {
+	hasTrim, err := s.Job.scanVersions(ctx, s.Keys, addVersion)
+	if s.Result.IsCountIncomplete = hasTrim; err != nil || visitErr != nil {
 		return cmp.Or(visitErr, err)
 	}
 	return s.visitPage(ctx, log, page, visit)
 }
 
 // scanVersions passes the versions in scope from the cutoff to the present, without their values, to visit until that returns false.
-func (j *Job) scanVersions(ctx context.Context, scope keyrange.Set, visit func(tree.Entry) bool) error {
+// hasTrim means that a retention policy may have removed some of them.
+func (j *Job) scanVersions(ctx context.Context, scope keyrange.Set, visit func(tree.Entry) bool) (hasTrim bool, _ error) {
 	timestamp, err := loadMaxCommitTimestamp(ctx, j.Engine, scope)
 	for index, needsMore := 0, true; index < len(scope) && needsMore && err == nil; index++ {
-		_, _, err = j.Engine.GetReader().ScanVersionsAfter(read.WithoutValues(ctx), scope[index], j.Cutoff, max(timestamp, j.UpdateTimestamp), func(version tree.Entry) bool {
+		var gaps []head.HistoryFloor
+		_, gaps, err = j.Engine.GetReader().ScanVersionsAfter(read.WithoutValues(ctx), scope[index], j.Cutoff, max(timestamp, j.UpdateTimestamp), func(version tree.Entry) bool {
 			needsMore = visit(version)
 			return needsMore
 		})
+		hasTrim = hasTrim || len(slices.DeleteFunc(gaps, head.HistoryFloor.IsErasure)) > 0
 	}
-	return err
+	return hasTrim, err
 }
 
 func (s *ReversalScan) visitPage(ctx context.Context, log *BatchLog, page []Reversal, visit func(Reversal) error) error {
