@@ -69,7 +69,9 @@ func (s *State) AdmitCall(ctx context.Context, priority Priority, getGroupName f
 	deadline, _ := ctx.Deadline()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.startSamplingLocked()
+	if s.startSamplingLocked(); priority > PriorityWait { // One commit can wake thousands of waits.
+		s.arrivals.recordArrival(now)
+	}
 	hasEnoughTime, maxWait := deadline.Sub(now) >= getRequiredTime(q.meanDurations[priority]), getMaxWait(deadline.Sub(now))
 	switch {
 	case !hasEnoughTime && now.Before(q.excludingUntil),

@@ -43,11 +43,12 @@ type State struct {
 	fallback             fallbackBudget
 
 	// mutex guards the fields below.
-	mutex   sync.Mutex
-	store   storeLoad
-	limit   callLimit
-	calls   callQueue
-	fetches fetchQueue
+	mutex    sync.Mutex
+	store    storeLoad
+	limit    callLimit
+	calls    callQueue
+	fetches  fetchQueue
+	arrivals arrivalMeter
 	// watcherCount counts the callers of WatchLag.
 	watcherCount int
 	isSampling   bool

@@ -78,12 +78,12 @@ func runWithoutSpareCPU(t *testing.T, usesPeers bool, phases ...string) *report.
 	return result
 }
 
-// The count varies widely between fleets, so several must stay without a failover.
+// About half of the fleets have a failover before each caller has noticed the surge, so many must stay without one.
 func TestSuddenOverloadCausesNoFailover(t *testing.T) {
 	t.Parallel()
 	bug := knownbug.ExpectFailure(t, "overload-causes-failover")
-	for range 5 {
-		overload := runWithoutSpareCPU(t, true, "1s", "2s,load=24", "1s").Phases[1]
+	for range 40 {
+		overload := runWithoutSpareCPU(t, true, "1s", "2s,load=12", "1s").Phases[1]
 		if count := overload.Counters["peer.health:unreachable"]; count > 0 {
 			bug.Errorf("running members were marked as unreachable %g times, expected 0", count)
 			return

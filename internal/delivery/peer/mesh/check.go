@@ -128,6 +128,9 @@ func (m *pingMonitor) pingPeer(ctx context.Context, p *peer) {
 			if time.Since(sentAt) < min(overload.GetLagTime(m.Overload.GetCurrentLag())/2, policy.MaxPingTimeout) {
 				continue // The reply may be waiting for the CPU of this instance.
 			}
+			if time.Since(sentAt) < policy.MaxPingTimeout && m.Overload.IsSurging() {
+				continue // The ping may be waiting behind a load that p has not reported yet.
+			}
 			if !lastRepliedAt.After(checkedAt) {
 				p.cancelFailedPing.Store(&cancel)
 				m.table.markUnreachable(p, errPingTimeout)
