@@ -1,6 +1,6 @@
 # A sudden overload makes callers fail over from running members
 
-**Open.** No fix was tried, for the reason below. No answer is wrong, and no commit is lost.
+**Open, but ten times rarer.** No answer is wrong, and no commit is lost.
 
 **Found by** an independent model-run audit of changes to tests. Commit 6ba28bc let the peers of `TestInstancesWithoutSpareCPUKeepCommittingAndRecover` reach twelve times their load only by way of six times.
 
@@ -13,6 +13,27 @@ A later measurement had 5 such runs of 100, with up to 16 unknown outcomes. The 
 **Cause.** The timeout of a ping allows for the lag in the member's last reply. In four traced runs, that reply was 0.2 to 0.3 s old and reported 4 to 8 ms, while the member's queue had grown far beyond that.
 Pings timed out after 60 to 120 ms. The spares then got the whole load with a reported lag of 0, and were marked in turn.
 
-**Why it is open.** A caller cannot tell that member from a paused one until it answers. A longer timeout for members that report any lag would delay the failover from every busy owner that has really stopped.
+**Partial fix.** A caller cannot tell that member from a paused one by its replies. It can by its own application: an overload multiplies the calls of every member, and a pause of the owner does not.
+During a **surge**, a ping therefore has the maximum timeout of 1 s. A surge is twice as many calls in 250 ms as the last 8 s predict, and 16 more. It ends after about 4 s, when the replies report the lag.
 
-**Test.** `TestSuddenOverloadCausesNoFailover` is an expected failure.
+Eight instances with 0.07 cores each, 6 s of overload in virtual time:
+
+| Load | Rule | Runs | Members marked, per run | Unknown outcomes among the failed publishes: all runs; worst run | Publishes per second | All answered again after |
+| --- | --- | --- | --- | --- | --- | --- |
+| 12 times | Before | 14 | 1-24 | 1.6%; **15%** | 132-212 | 2-4 s |
+| | **Surge** | 17 | 0-3 | 0.3%; 1.4% | 132-200 | 2-4 s |
+| 24 times | Before | 14 | 3-30 | 0.2%; 1.8% | 33-98, mean 72 | 4-8 s |
+| | **Surge** | 17 | 0, and 1 in one run | One outcome | 40-96, mean 64 | 6-8 s |
+
+**Cost.** An owner that really stops during a surge keeps its callers waiting for 1 s. At 24 times the load, the false failovers had spread the work over more members, so a tenth fewer publishes succeed now.
+
+| Other signal | Verdict |
+| --- | --- |
+| The caller's own lag, or a refusal that it has met | In the traces, the first callers to fail over had a lag of 0 to 3 ms, and had seen no refusal |
+| A longer timeout for members that report any lag | Not built. It delays the failover from every busy owner that has really stopped |
+| The count of calls that wait for the member | Not built. It grows at a paused member too |
+| A surge of peer calls | Not built. A spare has one whenever callers fail over to it, and would then be slow to confirm the failure |
+
+**Why it is open.** A caller with 15 calls per second needs about 300 ms at twelve times that to notice a surge, which is when its first ping times out. A caller whose own load does not rise notices nothing.
+
+**Tests.** `TestSuddenOverloadCausesNoFailover` is an expected failure. It now has twelve times the load instead of 24, where the failovers have nearly ended. `TestSurgeOfCallsExtendsPingTimeout` covers the rule.

@@ -77,7 +77,10 @@ Virtual time at `--scale 0.025`. Each figure is one seed.
 | The same, 12 seeds | Seconds until the throttled members have recovered: mean and range | 1.9 (0-4) | 2.9 (0-8) |
 | The same | Their answered publishes during the fault: mean | 36% | 13% |
 
-The last two rows are unexplained. The quota is a quarter of a member's earlier CPU time, which leases lower by 5%, and that may matter in so deep an overload.
+The last two rows come from the fault and from its model, and not from the leases' protocol. The quota is a quarter of a member's earlier CPU time. In four more seeds, the lowest quotas were 6.7 to 7.3 ms per second with leases,
+and 9.7 to 10.1 without. Only members with such a quota fell behind by seconds: by 10 to 16 s with leases, and by 4 to 8 s without. From 18 ms on, no backlog exceeded 0.6 s in either mode.
+Work that has queued for the virtual CPU sleeps until its computed end even after the quota is lifted, so the recovery follows that backlog: 2, 0, 7 and 1 s against 1, 0, 4 and 0 s.
+A real process works its backlog off at full speed. [The table of faults](partial-failures.md#all-faults-at-peak-load) has those figures. I had dismissed the quota because leases lower the *mean* CPU time by only 5%.
 
 A replica that closed used to delay the next PUT of its slice by a lease. `Close` now waits for its sub-leases to expire instead. One that resigns still costs that PUT one lease.
 
