@@ -81,6 +81,15 @@ func GetMaxLag(settings *config.Config) time.Duration {
 	return settings.MaxSchedulingDelay
 }
 
+// GetStartupDuplicateCount returns how many further GETs accompany each of the first StartupGetCount. A member's first read
+// descends a coarse tree, which is deeper, and its process is long-lived, so that the GETs cost nothing per call. See journal/first-read.md.
+func GetStartupDuplicateCount(settings *config.Config) int {
+	if settings.Peers != nil {
+		return 3
+	}
+	return 1
+}
+
 // Duplicate requests and latency estimates.
 const (
 	// MaxDuplicateLateness ends the duplication for an operation that is long by nature.

@@ -23,13 +23,20 @@ func WithDuplicateGets(ctx context.Context) context.Context {
 	return context.WithValue(ctx, startKey{}, time.Time{})
 }
 
-func (c *Client) shouldDuplicate(ctx context.Context) bool {
+// getDuplicateCount returns how many further GETs accompany the first one with ctx.
+func (c *Client) getDuplicateCount(ctx context.Context) int {
 	startedAt, isMarked := ctx.Value(startKey{}).(time.Time)
 	if !isMarked || c.Settings.DuplicateDelay == 0 || !c.Overload.HasToken(overload.PriorityRead, 1) {
-		return false
+		return 0
+	}
+	if c.countStartupGet() {
+		return policy.GetStartupDuplicateCount(c.Settings)
 	}
 	lateness := float64(time.Since(startedAt)) / float64(c.GetDelay(policy.Timeout(c.Settings.DuplicateDelay)))
-	return c.countStartupGet() || startedAt.IsZero() || lateness >= 1 && lateness < policy.MaxDuplicateLateness
+	if startedAt.IsZero() || lateness >= 1 && lateness < policy.MaxDuplicateLateness {
+		return 1
+	}
+	return 0
 }
 
 // countStartupGet reports whether a GET is on the way to the instance's first answer: from the descriptor down to a leaf, one after the other.

@@ -18,10 +18,12 @@ func (c *Client) GetObject(ctx context.Context, name string, cachedETag objectst
 		return objectstore.Object{}, &failure.ObjectError{Name: name, Err: err}
 	}
 	x := c.startExchange(ctx, name, c.getLatency.getHedgeDelay(0))
-	isDuplicated := c.shouldDuplicate(ctx) && c.maySpeculate(name)
+	duplicateCount := c.getDuplicateCount(ctx)
+	if duplicateCount > 0 && !c.maySpeculate(name) {
+		duplicateCount = 0
+	}
 	result := x.repeatUntilReply(ctx, func() {
-		if isDuplicated {
-			isDuplicated = false
+		for ; duplicateCount > 0; duplicateCount-- {
 			x.sendGet(cachedETag)
 		}
 		x.sendGet(cachedETag)

@@ -8,9 +8,11 @@ import (
 
 	"github.com/nuvola-fleet/ledger"
 	"github.com/nuvola-fleet/ledger/internal/base/config"
+	"github.com/nuvola-fleet/ledger/internal/delivery/peer/memnet"
 	"github.com/nuvola-fleet/ledger/internal/engine"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
 	"github.com/nuvola-fleet/ledger/internal/lab/scenario"
+	"github.com/nuvola-fleet/ledger/internal/partition/directory"
 	"github.com/nuvola-fleet/ledger/internal/policy"
 )
 
@@ -37,6 +39,18 @@ func TestOnlyFirstGetsOfInstanceAreDuplicated(t *testing.T) {
 			countGets()
 		}
 		requireEqual(c.t, "getCount of a later read", countGets(), 1)
+	})
+}
+
+func TestMemberSendsFourCopiesOfItsFirstGets(t *testing.T) {
+	runScenario(t, threePartitions, func(c *cluster) {
+		c.operator.commitValues("c=1")
+		node := memnet.NewNetwork(1, memnet.Conditions{}).AddNode()
+		reader := c.openShortLivedInstance(func(settings *config.Config) { settings.DuplicateDelay, settings.Peers = time.Second, node })
+		isDescriptorGet := func(request scenario.Request) bool {
+			return request.Method == scenario.MethodGet && request.Name == directory.DescriptorName
+		}
+		requireEqual(c.t, "getCount of the descriptor", len(reader.GetRequests(isDescriptorGet)), 4)
 	})
 }
 
