@@ -5,6 +5,8 @@ import (
 	"encoding/json"
 	"fmt"
 	"reflect"
+	"slices"
+	"unicode/utf8"
 )
 
 // Codec converts the values of records. It must be safe for concurrent use, must
@@ -55,8 +57,35 @@ func marshalJSON[V any](value V) ([]byte, error) {
 // DecodeValue parses JSON.
 func (JSONCodec[V]) DecodeValue(data []byte) (V, error) {
 	var value V
-	err := json.Unmarshal(data, &value)
-	return value, err
+	if decodeVerbatim(data, &value) {
+		return value, nil
+	}
+	var parsed V // It escapes to the heap.
+	err := json.Unmarshal(data, &parsed)
+	return parsed, err
+}
+
+// decodeVerbatim is json.Unmarshal for a result that is a part of data, which saves a second pass and its allocations. It returns false for any other.
+func decodeVerbatim[V any](data []byte, destination *V) bool {
+	switch destination := any(destination).(type) {
+	case *json.RawMessage:
+		if json.Valid(data) {
+			*destination = slices.Clip(bytes.TrimSpace(data))
+			return true
+		}
+	case *string:
+		last := len(data) - 1
+		if last > 0 && data[0] == '"' && data[last] == '"' && !slices.ContainsFunc(data[1:last], needsJSONParser) {
+			*destination = string(data[1:last])
+			return true
+		}
+	}
+	return false
+}
+
+// needsJSONParser reports whether character, inside a JSON string, is anything but unescaped ASCII.
+func needsJSONParser(character byte) bool {
+	return character < ' ' || character >= utf8.RuneSelf || character == '"' || character == '\\'
 }
 
 // BytesCodec stores strings or byte slices as they are.

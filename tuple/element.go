@@ -149,6 +149,9 @@ func decodeDigits(digits string) (number uint64) {
 }
 
 func decodeText(textKind kind, key string) (element, string, bool) {
+	if end := strings.IndexByte(key, 0); end >= 0 && strings.HasPrefix(key[end:], terminator) { // Most texts have no zero byte.
+		return element{kind: textKind, text: key[:end]}, key[end+len(terminator):], true
+	}
 	escaped, rest, found := strings.Cut(key, terminator)
 	isValid := found && strings.Count(escaped, "\x00") == strings.Count(escaped, escapedZero)
 	return element{kind: textKind, text: strings.ReplaceAll(escaped, escapedZero, "\x00")}, rest, isValid

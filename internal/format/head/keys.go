@@ -6,6 +6,7 @@ import (
 	"encoding/hex"
 	"errors"
 	"fmt"
+	"strconv"
 	"strings"
 
 	"github.com/nuvola-fleet/ledger/internal/base/failure"
@@ -78,7 +79,13 @@ const (
 
 // GetAppendKey returns the key of a committed append.
 func GetAppendKey(prefix string, timestamp uint64, id tree.TransactionID, sequence uint64) string {
-	return fmt.Sprintf("%s@%016x%x%03x", prefix, timestamp, id[:], sequence)
+	var digits [8]byte
+	binary.BigEndian.PutUint64(digits[:], timestamp)
+	suffix := hex.AppendEncode(hex.AppendEncode(append(make([]byte, 0, 64), '@'), digits[:]), id[:])
+	for limit := uint64(0x100); limit > max(sequence, 1); limit >>= 4 { // The sequence has at least three digits.
+		suffix = append(suffix, '0')
+	}
+	return prefix + string(strconv.AppendUint(suffix, sequence, 16))
 }
 
 // getAppendRange returns the keys that an append can get at or above minTimestamp.

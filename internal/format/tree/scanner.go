@@ -54,6 +54,7 @@ type segment struct {
 type Scanner struct {
 	source  Source
 	options ScanOptions
+	// The first fetch derives ctx, and sets cancel, under mutex. That arms the caller's timers, which a scan of cached nodes does not need.
 	ctx     context.Context
 	cancel  context.CancelFunc
 	fetches sync.WaitGroup
@@ -76,8 +77,7 @@ func NewScanner(ctx context.Context, source Source, root Root, options ScanOptio
 
 // newScanner is NewScanner with the sorted entries in options.Keys that are above root.
 func newScanner(ctx context.Context, source Source, buffer []Entry, root Root, options ScanOptions) *Scanner {
-	s := &Scanner{source: source, options: options, targetCount: options.ExpectedCount}
-	s.ctx, s.cancel = context.WithCancel(ctx)
+	s := &Scanner{source: source, options: options, ctx: ctx, targetCount: options.ExpectedCount}
 	if options.ExpectedCount <= 0 {
 		s.targetCount = math.MaxInt
 	}
@@ -98,8 +98,10 @@ func (s *Scanner) Close() {
 	s.mutex.Lock()
 	s.front, s.current = nil, nil
 	s.releaseBudget(s.reservedSize)
+	if s.cancel != nil {
+		s.cancel()
+	}
 	s.mutex.Unlock()
-	s.cancel()
 	s.fetches.Wait()
 }
 
@@ -236,7 +238,9 @@ func (s *Scanner) startFetch(unit *segment) {
 	if options.ExpectedCount > 0 {
 		options.ExpectedCount = max(s.targetCount-s.takenCount, 1)
 	}
-	unit.done = done
+	if unit.done = done; s.cancel == nil {
+		s.ctx, s.cancel = context.WithCancel(s.ctx)
+	}
 	s.fetches.Go(func() {
 		defer close(done)
 		content, err := loadContent(s.ctx, s.source, pointer, options)
