@@ -112,7 +112,14 @@ func DecodeHead(start string, body []byte) (h *Head, memorySize int, err error) 
 
 // GetHead reads what PutHead wrote for the head that starts at start.
 func GetHead(d *codec.Decoder, start string) *Head {
-	h := &Head{Contents: Contents{Keys: d.GetRange(), OriginalEnd: d.GetString(), Parent: d.GetString()}}
+	h := new(Head)
+	h.decodeFields(d, start)
+	return h
+}
+
+// decodeFields is GetHead for an empty h, which may be on the stack.
+func (h *Head) decodeFields(d *codec.Decoder, start string) {
+	h.Keys, h.OriginalEnd, h.Parent = d.GetRange(), d.GetString(), d.GetString()
 	packed := d.GetByte()
 	if h.FormatVersion, h.Phase = codec.BaseVersion+int(packed>>phaseBitCount), Phase(packed&(readLeaseFlag-1)); h.FormatVersion > codec.FormatVersion {
 		d.RecordError("unknown format version")
@@ -153,7 +160,7 @@ func GetHead(d *codec.Decoder, start string) *Head {
 	}
 	if h.Phase == phaseRetired {
 		h.getRetirement(d, start)
-		return h
+		return
 	}
 	if h.Keys.Start != start || h.Keys.IsEmpty() {
 		d.RecordError("the key range belongs to another head")
@@ -161,7 +168,6 @@ func GetHead(d *codec.Decoder, start string) *Head {
 	if h.Phase > PhaseForwarding || !h.IsActive() && h.Absorber >= start {
 		d.RecordError("invalid merge phase")
 	}
-	return h
 }
 
 // DecodeAnyHead is DecodeHead for a head whose start key is not known.

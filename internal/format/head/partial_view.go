@@ -120,7 +120,9 @@ func PutPartialView(e *codec.Encoder, v *PartialView) {
 
 // GetPartialView reads what PutPartialView wrote for the head that starts at start.
 func GetPartialView(d *codec.Decoder, start string) *PartialView {
-	return &PartialView{GetHead(d, start).Contents, d.GetRange(), nil, GetAttempt(d), d.GetBool()}
+	var h Head
+	h.decodeFields(d, start)
+	return &PartialView{h.Contents, d.GetRange(), nil, GetAttempt(d), d.GetBool()}
 }
 
 // OmittedState replaces a Link's InitialState in a partial view. Each reader of a splitting head would otherwise get a whole head.

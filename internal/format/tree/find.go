@@ -18,11 +18,21 @@ func loadContent(ctx context.Context, source Source, pointer *Pointer, options S
 	return &Fragment{Layers: [][]Entry{node.Entries}, Pointers: node.Children}, nil
 }
 
+// loadKeyContent is loadContent for one key. It does not trim a fragment that the reply has brought.
+func loadKeyContent(ctx context.Context, source Source, pointer *Pointer, key string) (*Fragment, error) {
+	if pointer.Remote == nil {
+		return loadContent(ctx, source, pointer, ScanOptions{})
+	}
+	if cached := pointer.Remote.GetCachedFragment(); cached != nil && cached.Keys.ContainsKey(key) {
+		return cached, nil
+	}
+	return loadRemoteContent(ctx, pointer, ScanOptions{Keys: keyrange.ForKey(key), ExpectedCount: 1})
+}
+
 // FindEntry returns the newest entry of key, which may be a tombstone. It starts no goroutine.
 func FindEntry(ctx context.Context, source Source, root Root, key string) (Entry, bool, error) {
-	options := ScanOptions{Keys: keyrange.ForKey(key), ExpectedCount: 1}
 	for pointer := findPointer(root, key); pointer != nil && pointer.Filter.mayContainKey(key); {
-		content, err := loadContent(ctx, source, pointer, options)
+		content, err := loadKeyContent(ctx, source, pointer, key)
 		if err != nil {
 			return Entry{}, false, err
 		}

@@ -16,7 +16,7 @@ const maxRemovedCount = 4096
 // been merged. It removes them from the stored pages in the background. If the caller's
 // revision was stale, that costs a hop along a split link, and then ConfirmStart.
 func (d *Directory) RemoveStarts(keys keyrange.Range) {
-	if len(d.ListNextStarts(keys, false, 1)) == 0 {
+	if !d.hasSeveralStarts(keys) {
 		return
 	}
 	d.mutex.Lock()
@@ -32,6 +32,14 @@ func (d *Directory) RemoveStarts(keys keyrange.Range) {
 			d.client.Tasks.StartTask(policy.MaintenanceTimeout, func(ctx context.Context) { d.logFailure(ctx, d.prunePage(ctx, owner)) })
 		}
 	}
+}
+
+// hasSeveralStarts reports whether more than one known head overlaps keys. Each reply of a merged head asks that, so it allocates nothing.
+func (d *Directory) hasSeveralStarts(keys keyrange.Range) bool {
+	d.mutex.RLock()
+	defer d.mutex.RUnlock()
+	pages := d.selectPagesLocked(keys)
+	return len(pages) > 1 || len(selectStarts(pages[0].starts, keys)) > 1
 }
 
 // ConfirmStart is AddStarts for a head that the caller has read and found active.
