@@ -3,6 +3,7 @@ package mesh
 import (
 	"context"
 	"errors"
+	"math"
 	"slices"
 	"strings"
 	"sync"
@@ -28,9 +29,8 @@ type peerTable struct {
 	tableChanged chan struct{}
 
 	// mutex guards the fields below, those of the peers, and changes to view.
-	mutex    sync.Mutex
-	peers    map[MemberID]*peer
-	watchdog watchdog
+	mutex sync.Mutex
+	peers map[MemberID]*peer
 	// checkCount counts the running calls of checkPeer.
 	checkCount int
 	// calledAt is the start of the last call, and recoveredAt the end of the last long outage of a member.
@@ -61,9 +61,9 @@ type peer struct {
 	measuredAt time.Time
 
 	calls []*pendingCall
-	// While there are calls, the peer is at calledIndex in watchdog.calledPeers, and checkCallsLocked is due at checkAt.
-	calledIndex int
-	checkAt     time.Time
+	// watchdog runs checkCalls at watchdogAt while there are calls.
+	watchdog   *time.Timer
+	watchdogAt time.Time
 	// checkRequested is not nil while checkPeer runs.
 	checkRequested chan struct{}
 	// hasLateCall is the cause of isPingRequested, if it is set.
@@ -74,7 +74,7 @@ type peer struct {
 
 type pendingCall struct {
 	startedAt time.Time
-	// checkDelay is the time until checkCallsLocked is due. That resumes the waits of scope.
+	// checkDelay is the time until checkCalls is due. That resumes the waits of scope.
 	pingDelay, checkDelay time.Duration
 	peerLag               time.Duration
 	scope                 background.Scope
@@ -127,7 +127,12 @@ func (t *peerTable) beginCall(id MemberID, call *pendingCall) *peer {
 	if p == nil || !p.unreachableAt.IsZero() || p.flags&flagResigned != 0 && !call.isControl {
 		return nil
 	}
-	t.watchCallLocked(p, call.startedAt.Add(call.checkDelay))
+	if p.watchdog == nil {
+		p.watchdog = time.AfterFunc(call.checkDelay, func() { t.checkCalls(p) })
+	}
+	if len(p.calls) == 0 || call.startedAt.Add(call.checkDelay).Before(p.watchdogAt) {
+		p.resetWatchdog(call.startedAt, call.checkDelay)
+	}
 	p.calls, call.index, call.peerLag = append(p.calls, call), len(p.calls), p.getRecentLag(call.startedAt)
 	t.calledAt = call.startedAt
 	return p
@@ -148,8 +153,39 @@ func (t *peerTable) endCall(p *peer, call *pendingCall) {
 	last := p.calls[lastIndex]
 	p.calls[call.index], last.index = last, call.index
 	if p.calls = slices.Delete(p.calls, lastIndex, lastIndex+1); lastIndex == 0 {
-		t.watchdog.removePeer(p)
+		p.watchdog.Stop()
 	}
+}
+
+// checkCalls pings a member that has sent no reply during the ping delay of one of its calls.
+func (t *peerTable) checkCalls(p *peer) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if len(p.calls) == 0 {
+		return
+	}
+	delay, isLate := time.Duration(math.MaxInt64), false
+	for _, call := range p.calls {
+		call.scope.ResumeWaits()
+		remaining := call.pingDelay - min(time.Since(call.startedAt), time.Since(p.repliedAt))
+		if remaining <= 0 {
+			remaining, isLate = call.pingDelay, true
+		}
+		delay = min(delay, remaining)
+	}
+	if isLate {
+		if cancel := p.cancelFailedPing.Swap(nil); cancel != nil {
+			(*cancel)() // That failure has been forgotten, and the next ping would wait for it.
+		}
+		p.hasLateCall = true
+		t.pings.requestCheckLocked(p)
+	}
+	p.resetWatchdog(time.Now(), delay)
+}
+
+func (p *peer) resetWatchdog(now time.Time, delay time.Duration) {
+	p.watchdogAt = now.Add(delay)
+	p.watchdog.Reset(delay)
 }
 
 func (t *peerTable) recordReply(p *peer, reply message, sentAt time.Time) {
