@@ -152,15 +152,15 @@ func (c *Client) loadPartialView(ctx context.Context, query *headQuery) (*delive
 
 // selectQueryReplica returns the replica for query, whose head has the map known, or the zero value for the owner.
 //
-// From the Freeze of a head, each of its reads also goes to its lower neighbor, whose map lacks those keys. The owner of that
-// cannot serve the reads of all replicas, and would delay the Absorb. So they stay with their replicas, which the next map inherits.
+// During a split or a merge, reads go to a head whose map lacks their keys. Its owner cannot serve the reads of
+// all replicas, and would delay the change. So they stay with their replicas, which the next map inherits.
 func (c *Client) selectQueryReplica(known slicing.Map, query *headQuery) replica {
 	keys := query.extent.Keys
 	if !query.suitsReplica() || c.Mesh.IsIsolated() {
 		return replica{}
 	}
 	if !known.OverlapsKeys(keys) {
-		if known = c.sliceMaps.getUpperMap(query.start); known.OverlapsKeys(keys) {
+		if known = c.sliceMaps.findFormerSlices(query.start, keys); known.OverlapsKeys(keys) {
 			query.acceptsLease = false // The head may not own the keys of a sub-lease yet.
 		}
 	}

@@ -45,6 +45,9 @@ type knownMap struct {
 	beforeSplit []slicing.Slice
 	// upperStart is set for a head without slices that is absorbing the head at that key.
 	upperStart string
+	// parentStart is set for a head without a map. A link of the head at that key first showed it at linkedAt.
+	parentStart string
+	linkedAt    time.Time
 }
 
 type sampledHead struct {
@@ -101,6 +104,43 @@ func (m *SliceMaps) RecordMerge(lowerStart, upperStart string) {
 		known.upperStart = strings.Clone(upperStart)
 		m.storeMapLocked(lowerStart, known)
 	}
+}
+
+// recordLinks notes the parent of each head in links that has no map yet.
+func (m *SliceMaps) recordLinks(parentStart string, links []head.Link) {
+	if len(links) == 0 || m.getMap(parentStart).Version == 0 {
+		return
+	}
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	for _, link := range links {
+		if known := m.getKnownMap(link.Start); known.Version == 0 && known.parentStart == "" {
+			known.parentStart, known.linkedAt = strings.Clone(parentStart), time.Now()
+			m.storeMapLocked(link.Start, known)
+		}
+	}
+}
+
+// findFormerSlices returns the slices that had keys before a split or a merge of the head at start, whose own map lacks them.
+func (m *SliceMaps) findFormerSlices(start string, keys keyrange.Range) slicing.Map {
+	if upper := m.getUpperMap(start); upper.OverlapsKeys(keys) {
+		return upper
+	}
+	known := m.getKnownMap(start)
+	// A head that has no map after its owner's first plan needs no replica.
+	if known.parentStart != "" && time.Since(known.linkedAt) < 2*m.Settings.SlicePlanInterval {
+		return m.getParentSlices(known.parentStart, keys)
+	}
+	return slicing.Map{Slices: known.beforeSplit}
+}
+
+// getParentSlices returns the slices of the head at parentStart from when it owned keys.
+func (m *SliceMaps) getParentSlices(parentStart string, keys keyrange.Range) slicing.Map {
+	parent := m.getKnownMap(parentStart)
+	if parent.FindSlice(tree.SectionLive, keys, false) == nil {
+		parent.Slices = parent.beforeSplit
+	}
+	return parent.Map
 }
 
 // getUpperMap returns the map of the head that followed the one at start when that got its map.
@@ -174,11 +214,7 @@ func (m *SliceMaps) listInheritedSlices(current slicing.Map, owned *head.Slice) 
 	case len(current.Slices) == 0 && m.getUpperMap(owned.Keys.Start).OverlapsKeys(owned.Keys):
 		return m.getUpperMap(owned.Keys.Start).Slices
 	case current.Version == 0:
-		parent := m.getKnownMap(owned.Parent)
-		if parent.FindSlice(tree.SectionLive, owned.Keys, false) == nil {
-			parent.Slices = parent.beforeSplit
-		}
-		return slices.DeleteFunc(slices.Clone(parent.Slices), func(slice slicing.Slice) bool {
+		return slices.DeleteFunc(slices.Clone(m.getParentSlices(owned.Parent, owned.Keys).Slices), func(slice slicing.Slice) bool {
 			return slice.Keys.Start < owned.Keys.Start // Its replicas stay with the lower head.
 		})
 	case len(current.Slices) > 0 && !current.GetKeys().ContainsRange(owned.Keys):

@@ -197,6 +197,7 @@ func (c *Client) decodeSourcedView(d *codec.Decoder, start string, sentAt time.T
 	if err := d.FinishDecoding(); err != nil {
 		return nil, errors.Join(ErrNoOwner, err)
 	}
+	c.sliceMaps.recordLinks(start, view.Links)
 	c.host.NoticeReply(view, statuses)
 	return view, nil
 }

@@ -54,3 +54,18 @@ func TestReadsOfMergingHeadStayWithItsReplicas(t *testing.T) {
 		})
 	}
 }
+
+// Every caller lacks the new head's map at first, so its owner would get the reads of all replicas.
+func TestReadsOfSplitHeadStayWithItsReplicas(t *testing.T) {
+	runScenario(t, threePartitions, func(c *cluster) {
+		c.operator.commitValues("a1=1", "a7=1")
+		f := c.openReplicaFleet()
+		c.splitAt("a4")
+		c.operator.commitValues("a7=2")
+		for _, m := range f.members {
+			m.requireValues("a7=2")
+			m.requireValues("a1=1")
+		}
+		requireEqual(c.t, "reads at owners", f.sumCounters("owner:read"), 0)
+	})
+}
