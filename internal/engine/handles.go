@@ -4,7 +4,9 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"time"
 
+	"github.com/nuvola-fleet/ledger/internal/base/background"
 	"github.com/nuvola-fleet/ledger/internal/partition"
 	"github.com/nuvola-fleet/ledger/internal/read"
 	"github.com/nuvola-fleet/ledger/internal/txn"
@@ -53,6 +55,9 @@ func (r *Run) finishRun(err error) error {
 	return r.Extension.FinishRun(err)
 }
 
+// checkpointPollInterval separates the runs of a standby's read that a removal has overtaken. They fail until the next checkpoint.
+const checkpointPollInterval = 50 * time.Millisecond
+
 // repeatCall calls call until its last run's Extension asks for no rerun, and no erasure has overtaken a read.
 // call passes the Run of each of its runs to start.
 func (e *Engine) repeatCall(ctx context.Context, options read.Options, call func(options read.Options, start func(*Run)) error) error {
@@ -72,6 +77,9 @@ func (e *Engine) repeatCall(ctx context.Context, options read.Options, call func
 			err = last.Extension.ExplainFailure(err)
 		}
 		if isOvertaken := errors.Is(err, read.ErrErasedDuringRead) && ctx.Err() == nil; !isOvertaken && !errors.Is(err, ErrRerun) {
+			return err
+		}
+		if errors.Is(err, read.ErrErasedDuringRead) && e.resolver.Partitions.Directory.Standby != nil && background.SleepFor(ctx, checkpointPollInterval) != nil {
 			return err
 		}
 		options.MaxStaleness, options.Freshness = 0, partition.Freshness{}

@@ -15,21 +15,26 @@ import (
 // One request has up to maxCopySize bytes, and up to maxUploadCount external values.
 const maxCopySize, maxUploadCount = 1 << 20, 32
 
-// applyPass finishes r.pass, however much of it other processes have applied, and starts its purges. Those
-// follow the checkpoint, because the versions that they remove may be current in the previous one.
+// applyPass finishes r.pass, however much of it other processes have applied, and starts its purges.
 func (r *Replica) applyPass(ctx context.Context) error {
 	var purges block
+	var floors []head.HistoryFloor
 	purgeSize := 0
 	err := r.visitBlocks(ctx, func(requests block) error {
 		for _, request := range requests {
 			if isPurge(request) {
 				purges, purgeSize = append(purges, request), purgeSize+request.Edit.Purge.GetSize()
+			} else if request.Kind == head.KindPurge {
+				floors = append(floors, request.Edit.Compaction.Floor)
 			}
 		}
 		return background.RunParallel(ctx, len(requests), func(ctx context.Context, index int) error {
 			return r.applyRequest(ctx, requests[index])
 		})
 	})
+	if err == nil {
+		err = r.purgeBeforeGaps(ctx, purges, floors)
+	}
 	if err == nil {
 		err = r.publishCheckpoint(ctx, r.pass, len(purges) > 0)
 	}

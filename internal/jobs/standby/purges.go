@@ -7,10 +7,11 @@ import (
 
 	"github.com/nuvola-fleet/ledger/internal/base/background"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
+	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
 	"github.com/nuvola-fleet/ledger/internal/jobs/removal"
 )
 
-// A purge takes seconds, and changes no checkpoint. It therefore runs beside the later passes, each of which stages it again until it has finished.
+// A purge takes seconds, and after purgeBeforeGaps no checkpoint depends on it. It therefore runs beside the later passes, each of which stages it again until it has finished.
 
 // maxCarriedSize bounds the bytes of those purges. A pass with more waits for them.
 const maxCarriedSize = 1 << 20
@@ -66,7 +67,42 @@ func (r *Replica) waitForPurges() error {
 	return nil
 }
 
+// purgeBeforeGaps precedes the checkpoint of r.pass, whose floors the heads must have. Under a floor above the stored checkpoint, the
+// primary may have removed versions that the standby never got. Readers take a key's history, and a stream, to be complete from its oldest
+// stored version, so the earlier versions must leave the trees first. Until then, the floors refuse the reads of those keys at the stored checkpoint.
+func (r *Replica) purgeBeforeGaps(ctx context.Context, purges block, floors []head.HistoryFloor) error {
+	if len(purges) == 0 || len(floors) == 0 {
+		return nil
+	}
+	checkpoint, err := r.LoadCheckpoint(ctx)
+	if err != nil {
+		return err
+	}
+	var gaps []keyrange.Range
+	for _, floor := range floors {
+		if floor.Timestamp > checkpoint.Timestamp {
+			gaps = append(gaps, floor.Keys)
+		}
+	}
+	otherKeys := keyrange.Set{{}}.SubtractSet(keyrange.NewSet(gaps...))
+	var selected []head.Purge
+	for _, request := range purges {
+		purge := request.Edit.Purge
+		if purge.Ranges = purge.Ranges.SubtractSet(otherKeys); purge.Removal != head.RemovalNone && len(purge.Ranges) > 0 {
+			selected = append(selected, purge)
+		}
+	}
+	return r.removeVersions(ctx, selected, removal.NewRemover(r.engine).PurgeTrees)
+}
+
 func (r *Replica) runPurges(ctx context.Context, purges []head.Purge) error {
+	return r.removeVersions(ctx, purges, func(ctx context.Context, erasures []head.Purge) error {
+		return errors.Join(removal.NewRemover(r.engine).EraseVersions(ctx, erasures), r.scrubScratch(ctx))
+	})
+}
+
+// removeVersions runs the trims among purges, and passes the others to erase.
+func (r *Replica) removeVersions(ctx context.Context, purges []head.Purge, erase func(context.Context, []head.Purge) error) error {
 	var trims, erasures []head.Purge
 	for _, purge := range purges {
 		if purge.Removal == head.RemovalTrimmed && !(head.HistoryFloor{Pattern: purge.Pattern}).IsErasure() {
@@ -75,13 +111,12 @@ func (r *Replica) runPurges(ctx context.Context, purges []head.Purge) error {
 			erasures = append(erasures, purge)
 		}
 	}
-	remover := removal.NewRemover(r.engine)
 	return background.RunParallel(ctx, 2, func(ctx context.Context, index int) error {
 		switch {
 		case index == 0 && len(trims) > 0:
-			return remover.TrimVersions(ctx, trims...)
+			return removal.NewRemover(r.engine).TrimVersions(ctx, trims...)
 		case index == 1 && len(erasures) > 0:
-			return errors.Join(remover.EraseVersions(ctx, erasures), r.scrubScratch(ctx))
+			return erase(ctx, erasures)
 		}
 		return nil
 	})

@@ -5,6 +5,7 @@
 //   - One conditional PUT stages a pass. It succeeds only if the previous pass is completely applied and no promotion has sealed that.
 //   - Only staged requests reach the heads, and each takes effect once. Any process can therefore finish any pass, at any later time.
 //   - A checkpoint is published only when all heads have its versions and history floors. Readers see no later version.
+//   - By then, no tree has a version that precedes one which the primary has removed before it was copied.
 //   - Each pass has the unfinished purges of its predecessor.
 //   - A promotion seals the last staged pass and finishes it, with its purges. A paused process can then only repeat what has been applied.
 //   - A planned promotion seals only the standby that the primary stores as the successor for the version of its read-only fence.

@@ -17,6 +17,9 @@ var standbyMutations = []Mutation{
 	{"second-standby-is-promoted", "admin", "TestPrimaryHasOneSuccessor", []Edit{
 		{"internal/jobs/standby/successor.go", `stored[0].fenceVersion >= fenceVersion {`, `stored[0].fenceVersion > fenceVersion {`},
 	}},
+	{"standby-publishes-history-with-gap", "admin", "TestStandbyShowsNoVersionBeforeMissingOne", []Edit{
+		{"internal/jobs/standby/purges.go", `if floor.Timestamp > checkpoint.Timestamp {`, `if floor.Timestamp < checkpoint.Timestamp {`},
+	}},
 	{"standby-ignores-purges", "admin", "TestStandbyHasVersionsAndRemovalsOfItsPrimary", []Edit{
 		{"internal/format/head/purge_clocks.go", `PurgeClock{id, h.Clock}`, `PurgeClock{id, 0}`},
 	}},
