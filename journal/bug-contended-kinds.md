@@ -1,6 +1,6 @@
 # Contended transactions with many keys starve, or time out below capacity
 
-**Open.** Three attempts at a fix failed. No answer is wrong, and no commit is lost.
+**Open.** Four attempts at a fix failed. No answer is wrong, and no commit is lost.
 
 **Found by** model-run sweeps of the `generated` workload. CI ran the seeds 1009 to 1011, and left out 1012 and 1013 because they fail: 3 of 4 and 1 of 4 runs when last measured.
 
@@ -40,6 +40,17 @@ The third attempt changed the admission to a queue, with one run each. None of i
 
 Traces show that 1012 is a matter of capacity. A turn takes five round trips of 220 ms: the poll, the preview, a Prewrite of the read-only partitions and the Commit. That allows about 0.7 rewrites per second,
 and 0.64 arrive, so no order of service meets every deadline. The next step is a shorter turn, such as real read locks in place of the advisory ones, which would save the Prewrite.
+
+The fourth attempt began with a trace of each call of 1013. When a queue ends, all calls that look before the next locks appear join it, so it has 4 to 11 turns again. A call on two tables then passes the
+first table's check at 2 to 4 s of its 5, and the second table's queue is too long for the rest. One run each, and nothing was kept:
+
+| Change | Commits of 412 calls on two tables | Of 1,096 other large calls | Of 412 small ones |
+| --- | --- | --- | --- |
+| None | 8 | 299 | 406 |
+| A call that has backed off passes a queue of under two turns with a chance of a quarter | 16 | 274 | 397 |
+| That, and a call that has passed one check passes the next | 21 | 192 | 377 |
+
+The last row just reaches the limit of 5%, for a third of the other large commits.
 
 ## Seed 1011 has no such fault
 

@@ -73,4 +73,6 @@ An operation took 855 µs of CPU time, the largest instance had 456 MiB, and the
 | One head on one member was the largest part of the tail in the first two minutes, and the same head in the last | A slow owner is not replaced, although 6 to 10 units per second move | Find out whether its member or its storage node was slow |
 | 170 to 320 store errors per second, against 110 with 72 storage nodes | Too few storage nodes, or their limit per object | Record the storage nodes' load with the run |
 
+The first row was later [reproduced, and has another cause](reads-during-layout-changes.md). The second led to [three fixes of placement](slow-owners.md).
+
 **Wrong guess.** I took the merges of the first run for an oscillation that a delay would end. A run of one minute would have confirmed that, and been wrong.

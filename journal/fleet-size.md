@@ -11,7 +11,9 @@ Figures are single runs on a loaded machine.
 | The coordinator searched all workers for each unit (`BenchmarkPlanningRound`) | Members times units | 5, 20 and 147 ms per round for 600, 1,200 and 3,000 members | 4, 10 and 79 ms. It skips a unit that even the least loaded worker would not relieve |
 | After each change of the roster, each caller's first message searched all members for its key | Members squared, per member | Not timed | One map per version |
 
-A planning round is still quadratic, and runs once per second. The least load is a weak bound, because the choice also weights the load of a worker's machine.
+The least load was a weak bound, because the choice also weights the load of a worker's machine. The coordinator now sorts the workers by their cost, and ends a search once no later one can be cheaper.
+That took a round from 6, 18 and 175 ms to 5, 7 and 22 ms on a busier machine, with assignments of the same sizes. Half of the time had been the slowdown cost, which is now computed once per worker.
+Each move still sorts the workers again, and each unit of a failed member searches all of them, so a round with many of those stays quadratic.
 
 ## Measured and left
 

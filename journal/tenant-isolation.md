@@ -40,3 +40,22 @@ A tenant is a key prefix: the parent in a group, a table, an index, or two path 
 **In a database of one partition, a bulk writer can raise the others' p99 by more than half.** Their baseline is a commit of one PUT, with a p99 of 123 to 200 ms.
 Any split separates half of them from their unique index, and two PUTs have a p99 of about 175 ms. The split delays another 50 to 70 commits beyond 195 ms, and one lost PUT of the
 large head up to 50, of the 120 that a p99 of 20 s allows. Not splitting would pass in virtual time, where bytes are free, and would send 2 MB with each PUT of the neighbors.
+
+## A second look at the bulk writer
+
+A log of the slow PUTs, splits and moves beside the arrivals of the slow publishes showed four causes. Each delays 20 to 90 commits beyond 190 ms.
+
+| Cause | Change |
+| --- | --- |
+| The coordinator moved the other orgs' head away from two light pieces of the bulk writer | [The light ones move](slow-owners.md) |
+| A PUT without a forwarded write, such as the owner's own commit, had no budget for copies. The writes that arrived meanwhile waited for its loss | It gets the head's mean budget. The bound on the bill is unchanged |
+| The split itself | None |
+| A lost PUT of the head of 1.3 MB, in the second before its split | None. Copies of such a PUT would be free only in virtual time |
+
+| Version, 24 runs each | Within 1.5 times the baseline | p99 from the 8th second on, ms |
+| --- | --- | --- |
+| With the first change | 21 | 164 to 197, median 172 |
+| With both | 21 | 156 to 180, median 165 |
+| Before, 12 runs | 11 | 163 to 185, median 176 |
+
+**The case still fails in one run of eight.** The changes lower the p99 after the split, but each failed run of the last version had 90 to 171 slow commits in its first four seconds.
