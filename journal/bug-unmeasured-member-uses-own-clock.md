@@ -26,6 +26,11 @@ A member that has not selected its time sends one GET per second. `GetTimestamp`
 **Runs.** A temporary change gave each peer seed one stepping clock, with a `clockJumpRate` of 0.1 (the usual maximum is 0.02), more link cuts, and mostly two or three members.
 Before the fix, 3 of 1,000 seeds from 2000000 broke timestamp order. After it, none of the same seeds did.
 
+## The end of the holdover
+
+In seed 2022498, cuts, pauses and steps kept a member from completing any measurement for 10 minutes, although the roster listed another member. It then dropped its estimate, and took a wall clock
+that was 21 minutes ahead. That was a stated assumption, but an avoidable one. The 10 minutes now begin once the roster lists no other member (`TestMemberKeepsFleetTimeWhileOthersAreUnreachable`).
+
 ## A misorder of 22 µs
 
 Of 4,000 further seeds, 2003422 failed once, and passed 50 replays, which all differed. The stepping member had acknowledged a timestamp 0.56 ms before its time, and the other member's next commit took 1.9 ms in all.

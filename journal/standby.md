@@ -49,6 +49,7 @@ Each replicator reads the object twice a second and keeps its entries in memory.
 Without it, the pass compares the partition. The log is thus only a hint: a lost or damaged entry costs time, and the primary never waits.
 
 A purge takes seconds on the standby too, mostly waiting to reclaim objects. It changes no checkpoint, so it runs beside the later passes, each of which stages it again. A promotion waits for it.
+The exception is a purge [before versions that the standby never got](bug-standby-serves-versions-before-gap.md).
 
 **Wrong guesses.** The first three were found by `TestStandbyHasVersionsAndRemovalsOfItsPrimary`, which compares the two databases under random removals:
 

@@ -25,7 +25,7 @@ const (
 	sampleTimeout = 1500 * time.Millisecond
 	// maxBurstSampleCount bounds the consecutive pings for a precise sample. The first one may include a handshake.
 	maxBurstSampleCount = 4
-	// holdoverTimeout is how long an instance that reaches no reference keeps the fleet's time.
+	// holdoverTimeout is how long the only member of the roster keeps the fleet's time.
 	holdoverTimeout = 10 * time.Minute
 	// minLoggedCorrection is the change of the correction that causes a warning.
 	minLoggedCorrection = 100 * time.Millisecond
@@ -51,6 +51,8 @@ type Fleet struct {
 	selected          chan struct{}
 	selectionDeadline time.Duration
 	loggedCorrection  time.Duration
+	// holdoverEnd is the uptime until which the estimate stays without the vote of another member.
+	holdoverEnd time.Duration
 }
 
 // reference is the measurement of one member's clock. Its times are uptimes.
@@ -178,8 +180,10 @@ func (f *Fleet) UpdateEstimate(membership Membership) (dueIDs []uint64, isComple
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	local, hasStoreTime := f.detectStepLocked()
-	if len(membership.ReferenceIDs) > 0 && membership.MemberCount > 1 {
-		f.holdWallTime(local)
+	if membership.MemberCount > 1 {
+		if f.holdoverEnd = local.uptime + holdoverTimeout; len(membership.ReferenceIDs) > 0 {
+			f.holdWallTime(local)
+		}
 	}
 	own := vote{newExactBounds(local.getWallOrigin()), f.newReading(local, hasStoreTime)}
 	votes, pendingCount := f.collectVotesLocked(membership, own, local.uptime)
@@ -244,7 +248,7 @@ func (f *Fleet) collectVotesLocked(membership Membership, own vote, uptime time.
 func (f *Fleet) publishEstimateLocked(local clockSample, hasStoreTime bool, votes []vote, transitionTime time.Duration) {
 	previous := f.estimate.Load()
 	if isAlone := len(votes) == 1; isAlone {
-		if previous != nil && local.uptime-previous.selectedAt > holdoverTimeout {
+		if previous != nil && local.uptime > max(f.holdoverEnd, previous.selectedAt+holdoverTimeout) {
 			f.estimate.Store(nil)
 		}
 		return

@@ -330,3 +330,30 @@ func TestNewMemberWaitsOnlyForMembersThatMayBeRunning(t *testing.T) {
 		})
 	}
 }
+
+// Only the last member of the roster returns to its wall clock.
+func TestMemberKeepsFleetTimeWhileOthersAreUnreachable(t *testing.T) {
+	runScenario(t, threePartitions, func(c *cluster) {
+		const offset = 1500 * time.Millisecond // The store's time does not show it.
+		f := &clockedFleet{cluster: c, network: memnet.NewNetwork(1, memnet.Conditions{})}
+		first, node := f.addMachines(0), f.network.AddNode()
+		second := f.openMemberAt(node, 2, clockOffsets{})
+		requireLead := func(expected time.Duration) {
+			c.t.Helper()
+			if lead := time.Until(second.GetTimestamp().GetTime()); (lead - expected).Abs() > 5*time.Millisecond {
+				c.t.Fatalf("GetTimestamp is %v ahead of the real time, expected %v", lead, expected)
+			}
+		}
+		requireLead(0)
+		node.SetCut(true, true)
+		second.stepWallClock(offset)
+		for range 12 {
+			time.Sleep(time.Minute)
+			requireLead(0)
+		}
+		node.SetCut(false, false)
+		requireNoError(c.t, first.Close(c.t.Context()))
+		time.Sleep(12 * time.Minute)
+		requireLead(offset)
+	})
+}
