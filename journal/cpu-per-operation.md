@@ -157,3 +157,68 @@ the peer's watchdog runs. Only the application's own cancellation, and `Close`, 
 | A reply with only the value of one key | About 4%, for a second implementation of floors, fences and deletions |
 | Cached signatures and checksums for the polls and copies of one PUT | 0.8% and 1% |
 | A faster store stand-in | At five times the load it took 56 cores, its profile is flat, and it sent 4.2 GB/s. Fewer downloads gain more |
+
+## A second attempt at 0.7
+
+### Counts per operation
+
+`perf` on the 24 instances of `fleet --peers --api table --read-leases --scale 0.04` at `4b59af8b`, on a busy machine. The layout had merged into one busy head.
+
+| Count | Per operation | Of which |
+| --- | --- | --- |
+| Calls between peers | 1.45 | 0.93 first reads; 0.25 further reads of a lookup or a config; 0.14 absence checks; 0.07 commits; 0.08 invalidations and renewals of leases |
+| System calls | 30 | 10 `epoll_pwait`; 6 `recvfrom`; 3 `sendto`; 3 writes for hand-offs; 3 on the benchmark's pipe; about 3 `futex` |
+| Allocations, with the warm-up's and the benchmark's | 304 (63 KB) | About a third for the 4.6 listed records per operation |
+
+The allocations are the totals of a run of 8 + 35 s over the operations of its window, and so are not comparable with the table above.
+
+### Rooflines
+
+Builds without one source of wake-ups ran side by side at scale 0.03, six times. The host starved three of those runs. These are the other three, in which the instances still waited for their cores for 44 to 75 of about 770 core-seconds.
+
+| Build | µs per operation | Gain |
+| --- | --- | --- |
+| `94799d98` | 1,178; 1,220; 1,209 | |
+| `4b59af8b` with leases | 1,015; 970; 993 | |
+| The lag's sample and the check of fitness once per second, instead of 20 and 10 times | 975; 980; 989 | 1% |
+| Also a watchdog of 2 s, which wakes no thread | 952; 962; 938 | 4% |
+| The heap on huge pages, by `madvise` | 971; 975; 948 | 3% |
+| `GOMAXPROCS=1` | 890; 861; 869 | 12% |
+
+The last two are the application's choice, and not specific to this version.
+
+### Changes
+
+Five builds ran side by side at scale 0.03 on idle cores, six times. The time of a merge to one head varies, and moved the calls of a window between 51,300 and 54,000, and the ratio by 0.021 per 1,000 calls.
+The last column corrects each run to 52,500 calls with that slope. Each row includes those above it.
+
+| Change | µs per operation | Against `94799d98`: mean and range |
+| --- | --- | --- |
+| `94799d98` | 1,179; 1,061; 1,087; 1,038; 1,078; 1,055 | |
+| Before | 962; 906; 916; 862; 869; 889 | 0.823 (0.819 to 0.830) |
+| Pages: strings and raw JSON skip `json.Unmarshal`, append keys need no `fmt`, and a scan of cached nodes arms no timer | 976; 868; 856; 842; 861; 861 | 0.811 (0.803 to 0.820) |
+| Point reads: no copy of the reply's fragment or head, and no list of start keys | 932; 871; 860; 814; 900; 848 | 0.809 (0.803 to 0.817) |
+| One watchdog timer for all peers, which no call stops (`5af49f9e`). **Reverted** | 941; 876; 904; 851; 846; 870 | 0.807 (0.800 to 0.812) |
+
+Only the first gain is outside the noise. The two that were kept remove 15% of the allocations and 6% of their bytes.
+
+### Wrong guesses
+
+- An instance at a hundredth of the load uses 10 ms of CPU time per second, mostly for timers, so I expected 5% from the periodic ones. Under load they cost 1%.
+- A third of the allocations looked like a third of the allocator's 10%. But the cost follows the bytes, and those are messages, heads and nodes.
+
+### What stands in the way
+
+**The count of messages.** An operation takes 1.45 to 1.58 calls where version 0.4 took 1.64, and each wakes two processes on cold caches. In the runs above,
+commits across two heads meant 3.8% more calls, and with their PUTs 5% more CPU time. Sockets, TLS and the scheduler have about 35% of the profile, the benchmark's pipe 7%, and allocation and collection 14%.
+Below those, the largest items are `encoding/json` with 3.3%, compression with 2.6% and the search of the trees with 2.4%.
+
+Removing every periodic timer and the watchdog would give about 0.78. A ratio of 0.7 needs reads without a call: a lease at the caller, with an invalidation for each instance that has read a key.
+With random routing, 600 instances and 2.5 million pointers, few polls would find their key there.
+
+The other two limits are store requests:
+
+| Figure | Limit | Measurement |
+| --- | --- | --- |
+| A leased poll's p99 of 5 ms (goal 3) | About 0.8% of the polls fetch a leaf, so the p99 is the p99.8 of the others, which includes waits for a PUT of the key | With 14 s of warm-up and a third of the members, the p99 is 24 to 41 ms at the same median. See [the tail of reads](read-tail.md#what-remains) |
+| `publish` p50 of 125 ms (goal 110) | Two PUTs, each after the rest of [the one in flight](put-in-flight.md) | Where slugs and orgs had merged into one head, the same runs had a p50 of 74 to 79 ms |
