@@ -170,3 +170,18 @@ With `-cores=0.15` and no throttling, violations fell from 3,932 to 0, and the s
 
 The real report did not name instances, so this cause is inferred for that run, and the changes have not run on real machines. `c8ae5f1` had no deferred reads, so its 5,527 violations had another cause.
 A closure that reads several keys still occupies a slot during each read after the deferred one.
+
+## The bill of waits in version 0.5
+
+`watch --peers --scale 0.1 --warm-up 25s --duration 15s` costs more than the polls that it replaces, and more than in version 0.4. Each row is one run on 32 cores. **It is not fixed.**
+
+| Run | $ per month | GETs | Of those, for peers' reads | Misses of the node cache | MB between peers |
+| --- | --- | --- | --- | --- | --- |
+| `94799d98` | 60,300 | 28,500 | 25,100 | | 284 |
+| Version 0.5 | 79,500 | 52,200 | 35,400 | 32,400 | 490 |
+| With `--instance-memory 400` | 80,500 | 53,600 | 36,600 | 33,900 | 492 |
+| With 60 s of warm-up | 82,200 | 53,000 | 36,100 | 33,400 | 489 |
+| Version 0.5, `fleet` | 56,300 | 23,400 | 6,800 | 3,500 | 321 |
+
+The excess over `fleet` is misses of the node cache, and neither the memory limit nor the warm-up causes it. A guess that was not tested: the plan gives most replicas to
+the keys with many notifications, and the slices of the other orgs then exceed their replicas' caches.
