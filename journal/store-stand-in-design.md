@@ -134,6 +134,8 @@ Do not run a node with `GOMAXPROCS=1`: it halves the CPU time, but the p99 at th
 
 ## Fault tests
 
+In `go test ./internal/lab/storenode -run Linearizability -v -fault-rounds 25 -fault-nodes 5`, Porcupine checks the clients' history while nodes are killed, paused, slowed, partitioned, wiped and restored from a copy.
+
 | Test | Result |
 | --- | --- |
 | 168 faults on 3 and 5 nodes, 145,000 operations | Linearizable. Every object was written 5 more times within 1.73 s of each fault |
