@@ -44,3 +44,23 @@ Finalization now rewrites the roster first, and waits 8 s, in which every member
 
 Only code for their stored data. `head/late_append.go` looks like support for running processes, but versions 0.1 to 0.3 can have left a committed append as an intent below a later write of its key.
 Finalization resolves that intent, and would lose the write without it. [Format 1 is exported](bug-backup-before-finalization.md) from a private copy.
+
+## Rehearsal with released binaries
+
+A peer fleet of separate processes went from version 0.4 to 0.5, back, and forward again, and was then finalized under load. One member was killed in each deployment.
+The store was the stand-in with the standard profile, with about 20 partitions. Other work kept the machine's load average near 190 on 32 cores, so the times are noisy.
+Every call was recorded, and checked for atomicity, unique values, the real-time order of reads and closures, and histories. One feed cursor passed through all versions.
+
+| Commit | Members | Calls | Violations | Slowest commit before / during / after finalization, ms |
+| --- | --- | --- | --- | --- |
+| `dfa20268` | 8 | 33,222 | 0 | 733 / 752 / 537 |
+| `a71eaea4`, with read leases | 12 | 91,913 | 0 | 498 / 650 / 961 |
+
+Only the calls in flight on the killed members had no answer. In the first run, the first commits of two new members took up to 2.9 s; the cause was not determined.
+
+Versions 0.1 to 0.4 each wrote tables, indexes, logs, histories, idempotency records and cursors, and their exports and backups. Version 0.5 gave the same answers
+before and after finalization and in each restore, except for two refusals: a replay under an undeclared prefix of version 0.1, and a feed cursor after the import of an export
+of version 0.2, which names no database.
+
+The product needed no change, and the runbook two. It showed an export that version 0.1 cannot import. It also did not say that a restore `--as-of` undoes later erasures,
+even those in a later backup at the same URL.

@@ -90,6 +90,15 @@ The third row is the commit "Let racers see their rivals, and sample superseded 
 Wrong guess: that the sampling was still too coarse. Three quarters of the slow pages came after second 5, when the two heads had split into about seven. A combiner then
 no longer puts several commits into one revision, and only a seventh of them flip on the anchor.
 
+The last row's p90 did not hold in a larger sample of Pages in virtual time. The target is 350 ms, and about three runs in four miss it, at that row's commit too.
+Version 0.5 has not changed that. The cause of the difference from the first 12 runs is unknown.
+
+| Commit | Runs | Median p90, ms | Range, ms | Runs above 350 ms |
+| --- | --- | --- | --- | --- |
+| `4f2d0cfa`, which recorded that row | 30 | 425 | 306-653 | 26 |
+| Version 0.4 | 30 | 407 | 300-650 | 23 |
+| Version 0.5 (`75761cd8`) | 100 | 407 | 269-803 | 74 |
+
 ## Dedicated status objects
 
 Each attempt drew one of 16 at random, so a page of pending appends needed an instant without a flip on 15 heads. The status object now follows from the partition of the append,
