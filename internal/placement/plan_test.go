@@ -213,12 +213,7 @@ func TestHeadsLeaveSlowMachinesForFastOnes(t *testing.T) {
 
 func TestHeadThatSlowsEachOwnerMovesRarely(t *testing.T) {
 	f := newFleetModel(1, 20, 6, 0)
-	for range 600 {
-		owner := f.members[f.owners[f.loads[0].Unit]]
-		owner.lag = 20 * time.Millisecond
-		f.runRounds(1)
-		owner.lag = 0
-	}
+	f.runRoundsWithLaggingOwner(600, 20*time.Millisecond)
 	if f.headMoveCount > 4 {
 		t.Errorf("headMoveCount=%d in 10 minutes, expected at most 4", f.headMoveCount)
 	}

@@ -36,6 +36,16 @@ func TestUnitsLeaveSlowMachinesAndDoNotReturn(t *testing.T) {
 	}
 }
 
+// runRoundsWithLaggingOwner gives lag to whichever member owns the first head.
+func (f *fleetModel) runRoundsWithLaggingOwner(roundCount int, lag time.Duration) {
+	for range roundCount {
+		owner := f.members[f.owners[f.loads[0].Unit]]
+		owner.lag = lag
+		f.runRounds(1)
+		owner.lag = 0
+	}
+}
+
 // requireHeadLeavesSlowOwner gives the owner of the first head lag, while the other members of its machine have none.
 func (f *fleetModel) requireHeadLeavesSlowOwner(t *testing.T, lag time.Duration) {
 	t.Helper()
@@ -59,12 +69,7 @@ func TestMovesThatEvenOutLoadKeepNoHeadWithSlowOwner(t *testing.T) {
 
 func TestHeadThatSlowsEachOwnerLeavesMuchSlowerOne(t *testing.T) {
 	f := newFleetModel(1, 40, 6, 0)
-	for range 200 {
-		owner := f.members[f.owners[f.loads[0].Unit]]
-		owner.lag = 3 * time.Millisecond
-		f.runRounds(1)
-		owner.lag = 0
-	}
+	f.runRoundsWithLaggingOwner(200, 3*time.Millisecond)
 	if f.headMoveCount != 4 {
 		t.Fatalf("headMoveCount=%d, expected 4, after which the head stays for 512 s", f.headMoveCount)
 	}
