@@ -23,6 +23,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/nuvola-fleet/ledger/internal/base/background"
 	"github.com/nuvola-fleet/ledger/internal/lab/checker"
 	"github.com/nuvola-fleet/ledger/internal/lab/racetest"
 	"github.com/nuvola-fleet/ledger/internal/lab/sim/workload"
@@ -42,7 +43,7 @@ var (
 
 const (
 	defaultSeedCount = 60
-	// seedTimeout is real time. It ends a seed whose virtual time stands still.
+	// seedTimeout ends a seed that hangs. See startWatchdog.
 	seedTimeout = 2 * time.Minute
 	// minCommitRatio is the least share of a batch's transactions that must commit.
 	minCommitRatio = 0.4
@@ -254,12 +255,14 @@ func serveSeeds(t *testing.T) {
 			return
 		}
 		timeout := seedTimeout * time.Duration(racetest.SlowdownFactor)
-		watchdog := time.AfterFunc(timeout, func() { panic(fmt.Sprintf("seed %d did not end within %v", seed, timeout)) })
+		stopWatchdog := startWatchdog(timeout, background.GetCPUTime, func(cpuTime time.Duration) {
+			panic(fmt.Sprintf("seed %d did not end within %v, and has used %v of CPU time", seed, timeout, cpuTime))
+		})
 		encoded, err := json.Marshal(buildReport(t, seed))
 		if err != nil {
 			t.Fatal(err)
 		}
-		watchdog.Stop()
+		stopWatchdog()
 		fmt.Printf("%s%s\n", reportPrefix, encoded)
 		runtime.GC()
 	}
