@@ -162,7 +162,7 @@ func (s *partitionScan) scanVersions(ctx context.Context, keys keyrange.Range) e
 			s.found.isOvertaken = s.found.isOvertaken || isCurrent && last.Flags&head.FlagErased != 0
 			switch {
 			case s.header.History:
-				s.encodeVersion(last)
+				s.encodeVersion(convertErasureToExpiry(last))
 			case !last.IsTombstone() || s.header.Since == 0 && streams.IsExpiry(&last):
 				s.encodeErr = cmp.Or(s.encodeErr, encodeCurrent(last))
 			default:

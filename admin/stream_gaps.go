@@ -95,3 +95,11 @@ func decodeExpiredAppend(line *exportLine) (*exportLine, error) {
 	namespace, key := splitKey(string(line.Replaced.Start))
 	return &exportLine{Namespace: namespace, KeyBase64: []byte(key), Deleted: true, Removal: line.Removal, Timestamp: line.Timestamp, TransactionID: line.TransactionID}, nil
 }
+
+// convertErasureToExpiry keeps the gap at an append that awaits its erasure. A copy may never finish that erasure, so it needs the form that trimming keeps.
+func convertErasureToExpiry(version tree.Entry) tree.Entry {
+	if head.IsErasureTombstone(&version) && streams.GetPosition(version.Key) != "" {
+		version.Flags = tree.FlagTombstone | head.FlagExpired
+	}
+	return version
+}

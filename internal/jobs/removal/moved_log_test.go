@@ -41,9 +41,11 @@ func importIntoNewDatabase(t *testing.T, export string) *database {
 }
 
 // copyDatabase imports an export of d without history into a new store.
-func (d *database) copyDatabase() *database {
+func (d *database) copyDatabase() *database { return d.copyWithOptions(admin.ExportOptions{}) }
+
+func (d *database) copyWithOptions(options admin.ExportOptions) *database {
 	var export bytes.Buffer
-	d.requireError(getError(admin.ExportRecords(d.t.Context(), d.db, &export, admin.ExportOptions{})), nil)
+	d.requireError(getError(admin.ExportRecords(d.t.Context(), d.db, &export, options)), nil)
 	store := memstore.NewStore()
 	if report, err := admin.ImportRecords(d.t.Context(), store, bytes.NewReader(export.Bytes()), admin.ImportOptions{JobID: jobtest.NewID()}); err != nil || !report.IsBulkLoad {
 		d.t.Fatalf("report=%+v err=%v, expected a bulk load", report, err)

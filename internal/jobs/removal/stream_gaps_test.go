@@ -42,7 +42,10 @@ func TestUnfinishedErasureOfStreamSkipsNoEvent(t *testing.T) {
 				return
 			}
 			d.appendNumberedEvents("acme", 4, 4)
-			for name, db := range map[string]*ledger.DB{"source": d.db, "destination": importIntoNewDatabase(t, d.exportParent("acme", table.ExportOptions{})).db} {
+			for name, db := range map[string]*ledger.DB{
+				"source": d.db, "destination": importIntoNewDatabase(t, d.exportParent("acme", table.ExportOptions{})).db,
+				"copy": d.copyDatabase().db, "copy with history": d.copyWithOptions(admin.ExportOptions{History: true}).db,
+			} {
 				rest, err := events.LoadRange(t.Context(), db, table.Query{Prefix: tuple.Tuple{"acme"}, After: all[0].Position})
 				if !errors.Is(err, ledger.ErrHistoryUnavailable) && (err != nil || len(rest) != len(all)) {
 					t.Errorf("replyCount=%d %s: eventCount=%d err=%v, expected all later events or ErrHistoryUnavailable", replyCount, name, len(rest), err)
