@@ -60,7 +60,7 @@ The slowest calls were not traced. The counters, per second, point to three caus
 
 ## With placement and replicas
 
-All runs use `--api table`, and each row is one run on a cluster of its own. [Performance](../docs/performance.md#full-load) has the last two.
+All runs use `--api table`, and each row is one run on a cluster of its own. [The earlier runs](earlier-full-load-runs.md) have the last two.
 
 | Scale | Commit, target demand | `publish` p50 / p99 | p99 at 2x | What the attribution showed | Change after it |
 | --- | --- | --- | --- | --- | --- |

@@ -130,7 +130,7 @@ overwritten 15 times per second. Ranges cover three runs. No operation on anothe
 
 Do not run a node with `GOMAXPROCS=1`: it halves the CPU time, but the p99 at that rate is 2 s.
 
-[Performance](../docs/performance.md#overload-and-faults) has the figures for an overload.
+[The full-load runs](earlier-full-load-runs.md#overload-and-faults) have the figures for an overload.
 
 ## Fault tests
 

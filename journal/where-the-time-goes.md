@@ -8,3 +8,47 @@ One machine holds a tenth of the full load and a hundredth of its records. Versi
    The smallest cluster for that has three storage nodes and one client, with a twentieth of the dataset.
 2. What are the latency and the bill of 600 instances with 2 billion records, with and without read leases, and where does a publish spend its time?
 3. Does the table of faults hold at that size, and do 3 million waiting agents stay current?
+
+## The loader, at a twentieth
+
+100 million records took 304 s and 16.4 GB on each of three storage nodes. The client was only 12% idle, so its CPU is the limit, and the full dataset needs one client per org partition.
+The loader now generates records on a goroutine of their own. That gain was not measured separately.
+
+## The run, at `a71eaea4`
+
+`fleet --scale 1 --peers --api table` with 2 billion records, on 120 clients of 4 cores and 66 storage nodes of 3. Twenty of the clients loaded the data. This is the full size, and each figure is one run.
+Machines' shares are means of `/proc/stat`, `/proc/diskstats` and `/proc/net/dev`, sampled every 2 s. "Kernel" includes the tunnels that carry the network, which take 6 to 12% of a machine.
+"Stolen" is time in which the host ran others. Requests' shares are the `typical` and `slowest` steps of the report. The phases' times have a resolution of 1 s.
+
+| Phase | Limit, and how it is counted | Half; 90%; last | Up to the 90% | Why the last were last |
+| --- | --- | --- | --- | --- |
+| Load 2 billion records | 330 s: a loader's measured CPU time on its 4 cores | 380; 462; 500 s | Loaders: 55% computing, 14% kernel, 7% stolen, 24% idle, sending 41 MB/s. Storage nodes: 18% computing, 32% kernel, 2% waiting for the disk, 13% stolen | A slower machine. All had equal work, and the last lost 22% of its CPU time |
+| Start 600 instances | Not counted | 2; 2; 3 s | Too short to sample | Not examined |
+| `publish`, steady | 100 / 152 ms at p50 / p99: two round trips of 20 to 80 ms | Typical 174 ms; slowest 1% from 335 ms | The fastest 90%: 71 ms prewrite, 85 commit, 5 other peer calls, 5 in the client. Clients: 19% computing, 23% kernel, 15% stolen, 44% idle, sending 4 MB/s, no disk. Storage nodes: 64% idle, 13% stolen, disks 6% busy | Waiting for owners: 212 ms commit, 113 prewrite, 26 other peer calls. Eight of 600 members have 47% of that time, and one client with 62% stolen has 8% |
+| `poll`, steady | 50 / 79 ms: one round trip | 84 ms; from 176 ms | 78 ms waiting for a validated head | 163 ms for the same, and 27 for a second call |
+| `publish`, leased | The same | 219 ms; from 575 ms | 78 ms prewrite, 124 commit. 19% stolen | Three heads have 45% of the time. One client with 64% stolen has 12% |
+| `poll`, leased | 2 ms: the network's round trip | 6 ms; from 181 ms | 6 ms calling a replica | 241 ms for that call. One client with 64% stolen has 13% |
+| Check 2.4 million transactions | 10 s: the storage nodes' measured CPU time | 18; 21; 28 s | Clients: 61% idle, receiving 51 MB/s each. Storage nodes: 45% busy | Not examined |
+
+A typical publish is 1.7 times its limit, and the p99 2.2 times. The machines mostly waited, so the next gain is in coordination and not in less work.
+
+## What stands in the way
+
+| Obstacle | Measurement |
+| --- | --- |
+| A request waits for the PUT in flight | A head's PUT took 46 ms, and a request waited 28 ms before it. Twice that is about 56 of the 74 ms above the limit. [The options](put-in-flight.md) have their own entry |
+| Every step passes through machines that stall | A tenth of the clients lost over 32% of their CPU time, and a tenth of the storage nodes over 38%. One machine has a p99 of about 205 ms. No run with quiet hosts exists at this size, so their share is not isolated |
+| A leased commit waits for its slowest lease holder | The wait before a PUT rose from 28 to 44 ms. That run also had more stolen time, and began on cold storage nodes |
+| The limit under overload is the clients' CPU | They were 28% idle at twice the load, and 6% at four times, where 22% of the publishes were answered |
+
+## Hard cases that the run found
+
+| Case | Measurement | State |
+| --- | --- | --- |
+| Members without peers | With all peer traffic cut, answered publishes fell from 4,200 to 500 per second. The store had 30,000 PUTs per second, half of them conflicts, and sent 6.8 GB/s. Version 0.4 answered all, with 135 heads instead of 40 and on 150 clients | [Analysis](peer-cut.md) |
+| Owners that pause every other second | The p99 stayed above 1 s for 11 s. In the leased run, it was under 500 ms after 4 s | Not examined |
+| New members under random 503s | For 7 s, calls failed on the two machines with the last replacements of a deployment. They spent their time outside any request. The [wait for a first measurement of the clocks](fleet-time.md) lasts up to 8 s | A guess. A deployment of 60 instances beside 503s had no failure in virtual time |
+| 3 million waits | No agent was stale, against 1,762 with version 0.4. The clients were 21% idle, and `notify` had a p99 of 852 ms | The question is answered, and the latency is missed |
+
+**Wrong guess.** Peer cuts passed on one machine, and I took that as evidence for the full load, although [the same mistake](peer-full-load.md#wrong-guesses-of-these-runs) is on record.
+The run at five times the load had no faults, so fewer and busier heads met a peer cut only here.
