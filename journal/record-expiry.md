@@ -42,15 +42,15 @@ Heartbeats follow only rounds that succeed, so an older release that cannot writ
 **Wrong guess.** `Clock.GetLatestTime` was documented as a time that one clock cannot lower. An instance that had not yet decided between its clock and a store that was behind returned the earlier one. A lease test found it.
 
 **The simulation showed that a live writer stops a tenant's restore**: the holders of a lease overtook 20 jobs in a row. An operator can stop those or exclude their table, but cannot stop the expiry, which has the same effect
-whenever a record that the job would replace becomes due. A round therefore leaves out the keys of running imports and restores, for an hour at most, because a job can be abandoned. That check is outside the transaction,
-so a deletion in flight can still stop a job that has just started. A new job then succeeds.
+whenever a record that the job would replace becomes due. A round therefore leaves out the keys of running imports and restores, for an hour at most, because a job can be abandoned. That check was first outside the transaction.
+A deletion in flight then stopped 9 of 24 restores of a tenant in which 10 records expired per second, so the deleting transaction now repeats it.
 
 **Wrong guess: that postponement also protects the job's own versions.** An independent check killed a restore that had written 354 records with passed times, and canceled it. The expiry resumed when the job left
 the state `running`, and deleted all of them. The cancellation kept those deletions as later commits, so their renewed values did not return.
 
 | Option | Result |
 | --- | --- |
-| Postpone in every unfinished state, without a time limit | An abandoned job would stop the expiry of a whole tenant. The check is also outside the transaction |
+| Postpone in every unfinished state, without a time limit | An abandoned job would stop the expiry of a whole tenant. |
 | Let the cancellation revert the expiry's deletions | Needs a stored mark on each deletion, and the record is absent meanwhile |
 | **Chosen:** the deleting transaction keeps each version that is in the batch log of an unfinished job | Depends on no clock. Other records of the tenant expire. A batch also reads the list of unfinished jobs |
 

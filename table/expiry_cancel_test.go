@@ -47,3 +47,30 @@ func TestExpiryKeepsVersionThatCancellationReverts(t *testing.T) {
 		})
 	}
 }
+
+// The restore starts after the pass has listed the record, and pauses until the pass has ended.
+func TestExpiryInFlightDoesNotStopRestore(t *testing.T) {
+	runWithStoreTime(t, 2, func(t *testing.T, d deployment) {
+		db, passEnded := d.openDatabase(), make(chan struct{})
+		before := putToken(t, db, 0, time.Now().Add(time.Hour))
+		putToken(t, db, 0, time.Now())
+		time.Sleep(5 * time.Second)
+		hasStarted := func() bool { _, err := admin.GetJob(t.Context(), db, "restore"); return err == nil }
+		var restored chan error
+		sweeper := d.openDatabase(withBeforeFlip(func() {
+			if restored == nil {
+				restored = make(chan error, 1)
+				isPaused := make(chan struct{})
+				go func() {
+					restored <- d.restoreWithHook(t, before.Timestamp, hasStarted, func() { close(isPaused); <-passEnded })
+				}()
+				<-isPaused
+			}
+		}))
+		requireSuccess(t, table.ApplyExpiry(t.Context(), sweeper, tokensByExpiry))
+		close(passEnded)
+		if err := <-restored; err != nil || !hasToken(t, db, 0) {
+			t.Errorf("err=%v hasToken=%t, expected the restored token", err, hasToken(t, db, 0))
+		}
+	})
+}

@@ -6,7 +6,6 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/nuvola-fleet/ledger/internal/engine"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
 	"github.com/nuvola-fleet/ledger/internal/format/tree"
@@ -111,31 +110,16 @@ func (l *BatchLog) scanBatches(ctx context.Context) error {
 	return l.job.Engine.GetReader().ScanEntries(ctx, read.Scan{Keys: getBatchLogKeys(l.job.ID)}, read.Options{}, l.addEntry)
 }
 
-// FindRevertibleVersions returns the keys of those of versions that an unfinished import or restore has written. run must have read them.
-// The logs are read outside run, so that it conflicts with no batch. A log ends only with its job, whose versions are then final or replaced.
-func FindRevertibleVersions(run *engine.Run, versions []tree.Entry) (map[string]bool, error) {
-	keys := make([]string, len(versions))
-	for index, version := range versions {
-		keys[index] = version.Key
+// SelectOwnVersions returns those of versions that j, an unfinished import or restore, has written. They must have been read before the call.
+// It reads outside any transaction, and so conflicts with no batch. A log ends only with its job, whose versions are then final or replaced.
+func (j *Job) SelectOwnVersions(ctx context.Context, versions []tree.Entry) ([]tree.Entry, error) {
+	versions = slices.DeleteFunc(slices.Clone(versions), func(version tree.Entry) bool {
+		return version.Timestamp <= j.Cutoff || !j.Scope.ContainsKey(version.Key)
+	})
+	if len(versions) == 0 {
+		return nil, nil
 	}
-	imports, err := readRevertibleJobs(run, keyrange.NewKeySet(keys...))
-	isRevertible := map[string]bool{}
-	for _, job := range imports {
-		candidates := slices.DeleteFunc(slices.Clone(versions), func(version tree.Entry) bool {
-			return version.Timestamp <= job.Cutoff || !job.Scope.ContainsKey(version.Key)
-		})
-		if len(candidates) == 0 {
-			continue
-		}
-		log := job.NewBatchLog()
-		if err := log.scanBatches(run.Context); err != nil {
-			return nil, err
-		}
-		for _, version := range candidates {
-			if log.HasVersion(&version) {
-				isRevertible[version.Key] = true
-			}
-		}
-	}
-	return isRevertible, err
+	log := j.NewBatchLog()
+	err := log.scanBatches(ctx)
+	return slices.DeleteFunc(versions, func(version tree.Entry) bool { return !log.HasVersion(&version) }), err
 }

@@ -40,8 +40,8 @@ func readOverlappingJobs(run *engine.Run, prefix string, scope keyrange.Set) (ov
 	return overlapping, err
 }
 
-// readRevertibleJobs returns the unfinished imports and restores that overlap scope.
-func readRevertibleJobs(run *engine.Run, scope keyrange.Set) ([]*Job, error) {
+// ReadRevertibleJobs returns the unfinished imports and restores that overlap scope.
+func ReadRevertibleJobs(run *engine.Run, scope keyrange.Set) ([]*Job, error) {
 	// No job precedes the finalization, whose fence refuses the run.
 	if len(scope) == 0 || run.Engine.GetResolver().Partitions.Directory.Format.IsUpgradePending() {
 		return nil, nil

@@ -41,7 +41,7 @@ func ListAllRevertibleDeletions(run *engine.Run, keys keyrange.Range, selectsKey
 // ListRevertibleDeletions returns up to limit selected keys whose current version is a deletion by an unfinished import or restore.
 // The commit of run fails if a job has started or has committed a batch since, so the result stays complete.
 func ListRevertibleDeletions(run *engine.Run, keys keyrange.Range, selectsKey func(string) bool, limit int) ([]string, error) {
-	imports, err := readRevertibleJobs(run, keyrange.NewSet(keys))
+	imports, err := ReadRevertibleJobs(run, keyrange.NewSet(keys))
 	revertible := map[string]bool{}
 	for index := 0; index < len(imports) && err == nil; index++ {
 		err = imports[index].visitOwnDeletions(run, imports[index].Scope.IntersectRange(keys), func(key string) bool {

@@ -45,8 +45,9 @@ type sweeper struct {
 	engine  *engine.Engine
 	index   *catalog.IndexDeclaration
 	deleter recordbatch.Deleter
-	// dueValues has the encoded times that are due in the current round.
+	// dueValues has the encoded times that are due at roundTime, the start of the current round.
 	dueValues keyrange.Range
+	roundTime time.Time
 	// oldestDueTime is that of the first entry that the last round has listed, or nil if there was none.
 	oldestDueTime atomic.Pointer[time.Time]
 
@@ -86,7 +87,7 @@ func (s *sweeper) runPass(ctx context.Context, mayContinue func() bool) error {
 	}
 	for start, limit := minDueValue, s.deleter.GetRoundSize(); ; {
 		now, isKnown := s.engine.GetResolver().Store.GetConfirmedTime()
-		s.dueValues = keyrange.Range{Start: minDueValue, End: timeCodec.EncodeKey(now)}
+		s.roundTime, s.dueValues = now, keyrange.Range{Start: minDueValue, End: timeCodec.EncodeKey(now)}
 		if !isKnown || start >= s.dueValues.End {
 			return nil
 		}
@@ -95,7 +96,7 @@ func (s *sweeper) runPass(ctx context.Context, mayContinue func() bool) error {
 			return err
 		}
 		listedCount := len(keys)
-		if keys, err = s.omitPostponedKeys(ctx, keys, now); err != nil {
+		if keys, err = s.omitPostponedKeys(ctx, keys); err != nil {
 			return err
 		}
 		if err := s.deleter.DeleteRecords(ctx, keys); err != nil || !mayContinue() || listedCount < limit {
@@ -105,16 +106,19 @@ func (s *sweeper) runPass(ctx context.Context, mayContinue func() bool) error {
 	}
 }
 
-// omitPostponedKeys removes the skipped records, and those of a running import or restore. Such a job stops at
-// a key that another commit has changed since its start, and its operator can stop every writer but the expiry.
-func (s *sweeper) omitPostponedKeys(ctx context.Context, keys []string, now time.Time) ([]string, error) {
+// isPostponed reports whether job is a running import or restore of key. Such a job stops at a key
+// that another commit has changed since its start, and its operator can stop every writer but the expiry.
+func (s *sweeper) isPostponed(job *jobs.Job, key string) bool {
+	return !job.Kind.IsRemoval() && job.State == jobs.StateRunning && s.roundTime.Sub(time.UnixMicro(int64(job.Cutoff))) < maxJobDelay && job.Scope.ContainsKey(key)
+}
+
+// omitPostponedKeys removes the skipped and the postponed records, so that no round reads them.
+func (s *sweeper) omitPostponedKeys(ctx context.Context, keys []string) ([]string, error) {
 	if keys = slices.DeleteFunc(keys, func(key string) bool { return s.skippedKeys[key] }); len(keys) == 0 {
 		return nil, nil
 	}
 	err := jobs.ListJobs(ctx, s.engine, false, func(job *jobs.Job) bool {
-		if !job.Kind.IsRemoval() && job.State == jobs.StateRunning && now.Sub(time.UnixMicro(int64(job.Cutoff))) < maxJobDelay {
-			keys = slices.DeleteFunc(keys, job.Scope.ContainsKey)
-		}
+		keys = slices.DeleteFunc(keys, func(key string) bool { return s.isPostponed(job, key) })
 		return true
 	})
 	return keys, err
@@ -150,23 +154,33 @@ func (s *sweeper) getLagSeconds() float64 {
 	return 0
 }
 
-// selectDueRecords skips the versions that a cancellation can still revert. Their deletion would be a later commit, which it keeps.
-func (s *sweeper) selectDueRecords(run *engine.Run, records []tree.Entry) ([]tree.Entry, error) {
-	var due []tree.Entry
+// selectDueRecords reads the jobs again, because one may have started since omitPostponedKeys. It also skips the
+// versions that a cancellation can still revert. Their deletion would be a later commit, which it keeps.
+func (s *sweeper) selectDueRecords(run *engine.Run, records []tree.Entry) (due []tree.Entry, _ error) {
+	var keys []string
 	for _, record := range records {
 		isDue, err := s.isRecordDue(indexing.GetRunState(run), record)
 		if err != nil {
 			return nil, err
 		}
 		if isDue {
-			due = append(due, record)
+			due, keys = append(due, record), append(keys, record.Key)
 		}
 	}
-	isRevertible, err := jobs.FindRevertibleVersions(run, due)
-	for key := range isRevertible {
-		s.skipRecord(key, nil)
+	imports, err := jobs.ReadRevertibleJobs(run, keyrange.NewKeySet(keys...))
+	isKept := map[string]bool{}
+	for _, job := range imports {
+		due = slices.DeleteFunc(due, func(record tree.Entry) bool { return s.isPostponed(job, record.Key) })
+		revertible, err := job.SelectOwnVersions(run.Context, due)
+		if err != nil {
+			return nil, err
+		}
+		for _, record := range revertible {
+			isKept[record.Key] = true
+			s.skipRecord(record.Key, nil)
+		}
 	}
-	return slices.DeleteFunc(due, func(record tree.Entry) bool { return isRevertible[record.Key] }), err
+	return slices.DeleteFunc(due, func(record tree.Entry) bool { return isKept[record.Key] }), err
 }
 
 // isRecordDue computes the time from the version that the transaction has read, so a renewal since the listing keeps the record.

@@ -26,10 +26,13 @@ var rangeDeletionMutations = []Mutation{
 var expiryMutations = []Mutation{
 	{"expiry-trusts-listing", "table", "TestExpiryKeepsRecordThatWasRenewedDuringPass", []Edit{expiryTrustsListing}},
 	{"expiry-overtakes-restore", "table", "TestExpiryDoesNotStopRestore", []Edit{
-		{"internal/jobs/expiry/pass.go", `keys = slices.DeleteFunc(keys, job.Scope.ContainsKey)`, ``},
+		{"internal/jobs/expiry/pass.go", ` && job.Scope.ContainsKey(key)`, ` && key == ""`},
+	}},
+	{"expiry-in-flight-overtakes-restore", "table", "TestExpiryInFlightDoesNotStopRestore", []Edit{
+		{"internal/jobs/expiry/pass.go", `return s.isPostponed(job, record.Key) }`, `return false }`},
 	}},
 	{"expiry-deletes-revertible-version", "table", "TestExpiryKeepsVersionThatCancellationReverts", []Edit{
-		{"internal/jobs/expiry/pass.go", `return isRevertible[record.Key] }`, `return false }`},
+		{"internal/jobs/expiry/pass.go", `return isKept[record.Key] }`, `return false }`},
 	}},
 	{"expiry-uses-later-clock", "table", "TestOneWrongClockNeitherAdvancesNorDelaysExpiry", []Edit{expiryUsesLaterClock}},
 	{"expiry-keeps-slow-leader", "table", "TestOneWrongClockNeitherAdvancesNorDelaysExpiry", []Edit{
