@@ -17,7 +17,7 @@ because that member opens no mailbox. Two rules prevent that:
 | No reload | 11 of 16 under 500 ms | 0 of 600 runs of `TestReadThroughMailboxIsStrong` failed |
 | Reload, and install every version. It was never committed | 18 of 18 | `TestMailboxCallStoredAfterErasureIsRemoved` sometimes found no call in a mailbox |
 | The first rule | 24 of 24 | 45 of 600 runs failed, and so did that test |
-| **Both rules** | See [the table](partial-failures.md#all-faults-at-peak-load) | 0 failures in 210 runs of every test with such a cut |
+| **Both rules** | 12 of 12, with 127 to 151 ms, and 584 to 665 at the isolated members | 0 failures in 210 runs of every test with such a cut |
 
 **Wrong guess.** I blamed a move for balance that the cut had kept from being published, and built the first rule for it. The stored versions showed another cause. In the 300 ms before it noticed its own isolation,
 the coordinator reached nobody, and so assigned every head that had no entry yet to itself. Heads with an entry were protected already. The first rule stays, as the move that it covers is possible too.

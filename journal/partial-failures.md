@@ -157,6 +157,46 @@ Requiring the longer commit time for 4 s after a refusal made no difference in t
 
 ## All faults at peak load
 
+Measured at a71eaea4, once per mode, and without a violation. The 32 cores were busy with other work, so the rows are from virtual time unless they say otherwise:
+`TestVirtual -workload=fleet -peers -api=table -scale=0.05 -records=1 -warm-up=14s`, with 30 instances and a quiet phase after each fault. The rows with a bucket limit have the usual records.
+Times are the `publish` p99 in ms at healthy instances. Where the target starts after some seconds, the figure is the **worst single second** from then on, which is stricter.
+
+**This scale hides faults.** At full load on real machines, the same commit [collapsed in both cuts of the peer network](bug-peer-cut-collapses.md), and paused owners kept the p99 at 1,000 to 1,330.
+
+| Event | Required | Without leases | With leases |
+| --- | --- | --- | --- |
+| 10% killed per minute; a deployment at the pace of 5 minutes; growth from 3 to 30 in 9 s | 400 | 189; 200; 360 | 306; 187; 339 |
+| 5%, all owners, at a quarter of their CPU (`-cores=0.25`) | 99.9%, 500 | 100%, **973** | 100%, **1,690** |
+| The same for 14% of 15 real processes | The same | 100%, **819** | 100%, 440 |
+| 5%, all owners, pause; flap | 500 from 5 s on | 239; 321 | 343; 256 |
+| They cannot PUT; are 500 ms late | The same | 257; 348 | 278; 326 |
+| A third reach the store four times more slowly | 500 from 20 s on | 324 | 453 |
+| A third lose their peer network | From 5 s on, 2,000 there and 500 elsewhere | 1,116; 369 | 1,147; 369 |
+| 1% of the requests get 503 | `poll` p99 200 | 98 | 11 |
+| The store becomes five times slower | No publish fails | None; 1,188 | None; 1,306 |
+| The bucket admits 78%; 39%, after a warm-up of 30 s | 99.9% of the publishes, 99% of the reads | Every publish, poll and lookup | The same |
+| 78% from a cold start | The same | 100%; polls 100%, lookups 100% | 100%; 100%, 99.98% |
+| 39% from a cold start | The same | 100%; **84%, 50%** | 100%; **84%, 45%** |
+| Twice the load (`-cores=0.25`) | Recovered in 15 s, under 1% unknown | At once; 1 of 1,511 | 5 s; no failure |
+| Four times | The same | 5 s; 1 of 4,871 | 6 s; **352 of 6,497** |
+| Restart; loss of a storage node (15 real processes) | Recovered in 15 s | 1 s; no failure | 1 s; no failure |
+| A third cut off from everything for 25 s | The others keep 99.9% | 100%, also on its return | The same |
+| All peer traffic cut for 20 s | 99% of the publishes; recovered in 15 s | 100%, and 51% of the polls; 2 s | 100%, and 55%; 3 s |
+| Empty database | Recovered in 30 s | No failure | No failure |
+| 3 million agents connect | | **Not measured** here | |
+| Store-only, `-scale=0.1`: empty database; twice the load; restart | Recovered in 30, 15 and 15 s | No failure; no failure; 1 s. Neither the CPU nor the store had a limit | |
+| Store-only: loss of a storage node | Recovered in 15 s | **Not measured.** With real processes, the busy machine failed 81% of the publishes before any fault | |
+
+| Miss | Cause |
+| --- | --- |
+| Throttled owners | The first 1 to 3 s, until they have given up their work. From 3 s on, the worst second was 335 without leases and 548 with them. The real runs shared their cores with five times as many runnable threads |
+| Reads at 39% from a cold start | [The bucket admits fewer GETs than there are nodes to load](bug-bucket-limit-fails-calls.md) |
+| Unknown outcomes at four times the load with leases | Not traced. Callers marked 14 running members in the first second, [the open bug](bug-overload-causes-failover.md), and a head split in the last. The run without leases had 2 marks and no split |
+
+With real processes, throttled members had recovered in the first second after the fault in both modes.
+
+### An earlier measurement
+
 Real processes on 32 cores, `fleet --peers --api table --scale 0.1 --records 1`, after a warm-up of 14 s. Events followed each other in twelve runs without a violation, and no instance exceeded 248 MiB.
 Each figure is one phase of 4 to 20 s; a pair is two runs. Times are the `publish` p99 in ms, at healthy instances.
 
@@ -165,7 +205,7 @@ Each figure is one phase of 4 to 20 s; a pair is two runs. Times are the `publis
 | 10% killed per minute; a deployment at the pace of 4 minutes; growth from 6 to 60 in 9 s | 400 | 209; 213; 385 | Deployment: 218 |
 | 5% at a quarter of their CPU | 99.9%, 500 | 100%, 207 and 216 | |
 | 5% of the members, all owners, pause; flap | 500 from 5 s on | 233, 232; 201, 217 | 217; 208 |
-| They cannot PUT; are 500 ms late | The same | **796, 693**, from the next phase's fault in the last second, and about 200 before it; 187, 203 | |
+| They cannot PUT; are 500 ms late | The same | **796, 693**, from the next phase's fault in the last second, as no quiet phase followed, and about 200 before it; 187, 203 | |
 | A third reach the store four times more slowly | 500 from 20 s on | 195, 209 | |
 | A third lose their peer network | 2,000 there, 500 elsewhere | 1,271, 1,546; 278, **753** ([the cause](bug-isolated-owner-keeps-head.md), probably) | |
 | 1% of the requests get 503 | `poll` p99 200 | 104, 107 | |
@@ -181,5 +221,3 @@ Each figure is one phase of 4 to 20 s; a pair is two runs. Times are the `publis
 
 One drawn combination with leases, a peer cut of 31% with `bucket-limit=0.16` at 1.6 times the load, left the connected members 99.98% of their publishes and **97%** of their polls. Their worst second had a p99 of 1,382.
 The isolated ones answered **11%** of theirs, and the fleet's recovery took 10 s.
-
-With 12 members and a single head, the five times slower store fails no publish, but its p99 exceeded 2 s in **2 of 10** runs in virtual time.

@@ -23,6 +23,16 @@ func GetMailboxOpeningTimeout(memberCount int) Timeout {
 	return MailboxTimeout * Timeout(min(memberCount, MaxSlotCount)) / MaxSlotCount
 }
 
+// GetReplyRetention returns how long a reply stays in a reply object whose later replies have laterSize bytes. Each poll downloads
+// all of them, so the bytes of a busy mailbox grow with the square of its calls. A caller polls about three times in the shorter retention.
+func GetReplyRetention(laterSize int) Timeout {
+	const maxSmallObjectSize = 32 << 10
+	if laterSize > maxSmallObjectSize {
+		return SlotMemory * 2 / 5
+	}
+	return SlotMemory
+}
+
 // GetSlotCount returns how many slots take writeRate PUTs per second with few lost races.
 func GetSlotCount(writeRate float64, roundTrip time.Duration) uint64 {
 	return min(1+uint64(writeRate/ScaleRate(2.5, roundTrip)), MaxSlotCount)

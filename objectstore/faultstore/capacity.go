@@ -39,6 +39,15 @@ type backlog struct {
 
 func getPrefix(name string) string { return name[:strings.LastIndexByte(name, '/')+1] }
 
+// findBacklogLocked returns the backlog of the object name, or nil if no request has entered it.
+func (s *Store) findBacklogLocked(name string) *backlog {
+	if s.getCapacity == nil {
+		return nil
+	}
+	prefix := getPrefix(name)
+	return s.backlogs[cmp.Or(s.getCapacity(prefix).Server, prefix)]
+}
+
 // admitRequestLocked returns how long a request waits for capacity, or that it is refused.
 func (s *Store) admitRequestLocked(name string, request Counts) (delay time.Duration, isAdmitted bool) {
 	if s.getCapacity == nil {

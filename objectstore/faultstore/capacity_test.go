@@ -49,3 +49,25 @@ func TestCapacityLimitsEachPrefix(t *testing.T) {
 		})
 	}
 }
+
+func TestServerIsChargedForBytesOfGets(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		store := faultstore.NewStore(memstore.NewStore(), faultstore.Profile{}, 1)
+		defer store.Close()
+		store.SetCapacity(func(string) faultstore.Capacity {
+			return faultstore.Capacity{Server: "shared", ByteRate: float64(len(body)), MaxQueueDelay: time.Minute}
+		})
+		if _, err := store.PutObject(t.Context(), "a/1", body, objectstore.NoETag); err != nil {
+			t.Fatal(err)
+		}
+		time.Sleep(time.Second)
+		startedAt := time.Now()
+		for range 4 {
+			hasObject(t, store, "a/1")
+		}
+		// Each body is charged to the next GET, and delays the one after that.
+		if elapsed := time.Since(startedAt); elapsed != 2*time.Second {
+			t.Errorf("elapsed=%v, expected 2s", elapsed)
+		}
+	})
+}

@@ -102,7 +102,7 @@ func (s *Store) GetObject(ctx context.Context, name string, cachedETag objectsto
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.counts.GetBytes += int64(len(object.Body))
-	if queue := s.backlogs[getPrefix(name)]; queue != nil && (err == nil || errors.Is(err, objectstore.ErrNotModified)) {
+	if queue := s.findBacklogLocked(name); queue != nil && (err == nil || errors.Is(err, objectstore.ErrNotModified)) {
 		queue.replySize = int64(len(object.Body))
 	}
 	return object, err

@@ -99,12 +99,12 @@ func (v *server) writeReplyObject(ctx context.Context, eTag objectstore.ETag, is
 	return current.ETag, isStored
 }
 
-// listReplies drops the replies that have been stored for policy.SlotMemory, or exceed maxBatchSize, and returns the others.
+// listReplies drops the replies that have been stored for policy.GetReplyRetention, or exceed maxBatchSize, and returns the others.
 func (v *server) listReplies() []reply {
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
-	index, retention := len(v.replies), v.store.GetDelay(policy.SlotMemory)
-	for size := 0; index > 0 && size < maxBatchSize && (index > len(v.storedAt) || time.Since(v.storedAt[index-1]) < retention); index-- {
+	index := len(v.replies)
+	for size := 0; index > 0 && size < maxBatchSize && (index > len(v.storedAt) || time.Since(v.storedAt[index-1]) < v.store.GetDelay(policy.GetReplyRetention(size))); index-- {
 		size += len(v.replies[index-1].payload)
 	}
 	v.replies, v.storedAt = slices.Delete(v.replies, 0, index), v.storedAt[min(index, len(v.storedAt)):]

@@ -1,0 +1,44 @@
+# Commits collapse at full load when the peer network is cut
+
+**Open, and reduced by a fix that has not run on real machines.** No answer was wrong, and no commit was lost.
+
+**How it showed.** At a71eaea4, with 600 instances, 40 heads and 2 billion records on real machines:
+
+| Fault | Publishes answered | Per second |
+| --- | --- | --- |
+| All peer traffic cut for 20 s | 23%, falling from 4,200 to 500 per second. 27% of the failures were unknown outcomes. An instance reached 301 MiB | 98,000 GETs with 6.8 GB, 30,000 PUTs of which 15,000 lost a race, and 18,000 calls in mailboxes |
+| A third of the members cut off | 84% at the others, and 40% there | 83,000 GETs, and 12,000 PUTs of which 2,800 lost a race. Owners used 90% of a core |
+
+Version 0.4 answered 100% in the first fault, with 135 heads. The same commit answers 100% at a twentieth of the load in virtual time.
+
+**Cause of the first row.** Each poll, and the plan of each transaction, downloads the head's reply object, which had all replies of the last second. The bytes of one mailbox therefore grow with the square of its calls,
+and the heads are now 3.4 times as busy. At 450 calls per second, one object needs 62 MB/s from one storage node. If that node has less, the heads beside it become slow too.
+The owner's estimate of the round trip then rises, the retention with it, and so the size of the object. The fleet's downloads rose from 3.4 to 10 GB/s during the fault.
+
+**Partial fix.** Beyond the newest 32 KiB, a reply stays for 400 ms. Smaller reply objects do not change. A caller that misses its reply posts the call again after 2 s.
+
+One mailbox with 600 callers and 450 calls per second in virtual time, one run each:
+
+| Change | MB/s | p99 without a limit | With 50 MB/s | With 37 MB/s |
+| --- | --- | --- | --- | --- |
+| None | 62 | 1.1 s | Most calls time out | The same |
+| Polls start later and are three times as far apart | 55 | 1.2 s | Most calls time out | The same |
+| **400 ms**, here for all replies | 32 | 1.1 s | 1.1 s | 1.1 s |
+
+A fleet of 150 instances with 450 publishes per second, for 10 s, on a store whose one server has a limit:
+`TestVirtual -workload=fleet -peers -api=table -scale=0.075 -instances=150 -records=1 -read-factor=0.002 -set=TargetDemand=5000 -tick=1ms -warm-up=6s -phase=10s,peer-cut -phase=1s -servers=1 -request-rate=1000000 -queue-delay=5s -server-bandwidth=120e6`.
+
+| Publishes answered, one run each | No limit | 140 MB/s | 120 MB/s |
+| --- | --- | --- | --- |
+| Before | 100% | 59% | 23% |
+| **Now** | Not run | 99.7% | 99.1% |
+
+I chose those limits just below the fleet's demand, so the match with the real 23% is a coincidence. The fix halves the demand, and the collapse below that demand remains.
+
+**Wrong guesses.** Too few slots: at 450 calls per second, 30% of the PUTs of the 64 slots lose a race, and every call still succeeds. A stronger compression of the reply object saved about 5%.
+The first runs with `-server-bandwidth` showed nothing, because `faultstore` did not charge the bytes of GETs to a shared server. That is fixed.
+
+**What remains.** Three busy mailboxes on one storage node still collapse. Several reply objects per head would divide the bytes and spread them over the nodes. That is not built.
+The second row has not been reproduced or traced. Neither has the p99 of 1.0 to 1.3 s that paused owners caused in the same run, against 240 to 340 ms in virtual time at a twentieth of the load.
+
+**Tests.** `TestThreeBusyMailboxesShareOneStorageNode` is the expected failure. `TestMailboxOfBusyHeadNeedsTwoThirdsOfStorageNode` covers the fix.
