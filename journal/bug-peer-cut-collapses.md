@@ -39,6 +39,11 @@ I chose those limits just below the fleet's demand, so the match with the real 2
 The first runs with `-server-bandwidth` showed nothing, because `faultstore` did not charge the bytes of GETs to a shared server. That is fixed.
 
 **What remains.** Three busy mailboxes on one storage node still collapse. Several reply objects per head would divide the bytes and spread them over the nodes. That is not built.
-The second row has not been reproduced or traced. Neither has the p99 of 1.0 to 1.3 s that paused owners caused in the same run, against 240 to 340 ms in virtual time at a twentieth of the load.
+
+The second row probably has another cause. The calls in mailboxes reached their full rate only after 5 s, and the fleet loaded 24,000 to 60,000 nodes and up to 4,300 heads per second. A connected owner opens its mailbox for calls only once
+posted requests fill over 8 slots, and until then the isolated members read heads and nodes themselves. With `peer-cut=33`, the command above answered every publish at the connected members,
+and 88% and 100% at the others in two runs, with all failures in the first 3 s. It has no large trees, so it does not reproduce that row.
+
+Not traced either is the p99 of 1.0 to 1.3 s that paused owners caused in the same run, against 240 to 340 ms in virtual time at a twentieth of the load.
 
 **Tests.** `TestThreeBusyMailboxesShareOneStorageNode` is the expected failure. `TestMailboxOfBusyHeadNeedsTwoThirdsOfStorageNode` covers the fix.
