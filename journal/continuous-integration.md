@@ -71,7 +71,7 @@ CI failed again, in a test of 20 ms that fails once in a hundred runs. So this s
 | What ran | Runs | Failures |
 | --- | --- | --- |
 | 2,158 of 2,363 tests, each in its own processes: 1,882 at least 25 times, and 1,134 at least 100 times | 234,000 | 0 |
-| The whole suite, on successive commits and both toolchains | 4 complete runs, of the 10 planned | 0 |
+| The whole suite, on successive commits and both toolchains | 5 complete runs, of the 10 planned | 0 |
 | 585 of 650 mutations, 20 or 100 times each | 41,000 | 0 survivors |
 | The generated seeds of CI | 5 each, and 20 of the short ramp of 1011 | 0 |
 
