@@ -59,3 +59,14 @@ A log of the slow PUTs, splits and moves beside the arrivals of the slow publish
 | Before, 12 runs | 11 | 163 to 185, median 176 |
 
 **The case still fails in one run of eight.** The changes lower the p99 after the split, but each failed run of the last version had 90 to 171 slow commits in its first four seconds.
+
+## A burst of large transactions
+
+`TestOneOrgRaisesP99OfItsNeighborsByHalfAtMost/large_transactions` failed in 9 of 310 runs, with a p99 of 152 to 154 ms against a limit of 150. Five commits above the limit fail it, and a log of the PUTs showed two sources.
+
+| Cause | Delay | Change |
+| --- | --- | --- |
+| The owner took twelve large Commits that arrived together for callers in a closed loop, and waited for their return before two PUTs | 10 and 16 ms, beside uploads of 25 ms | Large writes do not count as such arrivals |
+| The head split around the tenant 1.5 s after its last transaction, because the confirmation used the whole sample | Up to 200 ms for two to four commits | It needs a transaction of that tenant in the confirming window |
+
+With both, 400 of 400 runs passed. In 91 traced runs the p99 was 140 ms. The changes were not measured apart.

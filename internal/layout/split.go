@@ -100,7 +100,7 @@ func roundDemand(demand float64, revision uint64) uint64 {
 func (c *Conditions) decideSplit(next *head.Window, s splitter) {
 	tenant := c.findHeavyTenant(s.head, s.transactions, s.rate)
 	if proposed := s.head.Load.Separators; len(proposed) > 0 && s.head.Load.Credit > 0 {
-		if next.Separators = s.confirmSeparators(proposed); len(tenant.bounds) > 0 {
+		if next.Separators = s.confirmSeparators(proposed); len(tenant.bounds) > 0 && tenant.writesIn(s.fresh) {
 			next.Separators = s.isolateTenant(tenant, next.Separators)
 			return
 		}

@@ -13,6 +13,11 @@ type heavyTenant struct {
 	bounds []string
 }
 
+// writesIn reports whether any of transactions is the tenant's. A split after the end of its burst would only delay the others.
+func (t heavyTenant) writesIn(transactions []*transaction) bool {
+	return slices.ContainsFunc(transactions, func(sampled *transaction) bool { return slices.ContainsFunc(sampled.Keys, t.keys.ContainsKey) })
+}
+
 // findHeavyTenant judges the owned head h by the sample transactions.
 // The cost of a plan weighs operations by their rate, so it would keep a few of those behind the many of that tenant.
 func (c *Conditions) findHeavyTenant(h *head.Head, transactions []*transaction, rate float64) heavyTenant {

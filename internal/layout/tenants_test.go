@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
 )
 
@@ -63,5 +64,23 @@ func TestOwnedHeadWithLargeBuffersSplitsSooner(t *testing.T) {
 		}
 		d.commitAtRate(75, 22*time.Second, d.drawKey)
 		d.requireHeadCount(expectedMinCount, 3*expectedMinCount-2)
+	}
+}
+
+func TestTenantIsIsolatedOnlyIfItStillWritesAtConfirmation(t *testing.T) {
+	const prefix = "korg/80000000/"
+	d := newOwnedDatabase(t)
+	d.commitAtRate(20, 45*time.Second, func() []string { return d.drawPublish(500)[:1] })
+	d.commitAtRate(400, time.Second/4, func() []string { return []string{prefix + "r/" + d.drawID()} })
+	d.commitAtRate(20, time.Second/2, func() []string { return d.drawPublish(500)[:1] })
+	h := d.heads[0]
+	transactions := d.listTransactions(h)
+	h.Load.Separators, h.Load.Credit = []string{prefix}, time.Second
+	for freshCount, isSplitExpected := range map[int]bool{1: false, len(transactions): true} {
+		var next head.Window
+		d.decideSplit(&next, splitter{Conditions: &d.Conditions, head: h, transactions: transactions, fresh: transactions[:freshCount], rate: 400})
+		if isSplit := len(next.Separators) > 0; isSplit != isSplitExpected {
+			t.Errorf("freshCount=%d: separators=%q, expected isSplit=%t", freshCount, next.Separators, isSplitExpected)
+		}
 	}
 }

@@ -26,3 +26,18 @@ func TestFullHeadRefusesOnlyLargeWritesBehindOthers(t *testing.T) {
 	}
 	s.requireOpen(enqueuePut(100), false)
 }
+
+func TestBurstOfLargeCommitsDelaysNoPut(t *testing.T) {
+	for size, isDelayExpected := range map[int]bool{1: true, minLargeWriteSize: false} {
+		s := newScript(t)
+		s.group.answeredAt = s.now
+		var requests []*delivery.Pending
+		for range 20 {
+			p := s.makeRequest(head.KindCommit, head.OperationPut, "key")
+			p.Request.Writes[0].Value, p.IsForwarded, p.IsFinished, requests = strings.Repeat("x", size), true, true, append(requests, p)
+		}
+		if delay := s.planGroupCommit(s.now.Add(s.GetRoundTrip()), requests); (delay > 0) != isDelayExpected {
+			t.Errorf("size=%d: delay=%v, expected isDelayed=%t", size, delay, isDelayExpected)
+		}
+	}
+}

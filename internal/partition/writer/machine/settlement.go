@@ -83,7 +83,8 @@ func (m *Machine) planGroupCommit(now time.Time, requests []*delivery.Pending) t
 		if p.IsFinished {
 			answeredCount++
 		}
-		if offset := p.EnqueuedAt.Sub(last.answeredAt); offset >= 0 {
+		// One tenant's burst of large writes would make the others wait, in addition to its uploads.
+		if offset := p.EnqueuedAt.Sub(last.answeredAt); offset >= 0 && p.Request.GetSize() < minLargeWriteSize {
 			arrivalCount, totalOffset = arrivalCount+1, totalOffset+offset
 		}
 	}
