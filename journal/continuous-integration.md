@@ -80,7 +80,6 @@ The other 205 tests mostly take over 2 s, and ran only in the whole suites. That
 | Test | Rate | Cause | Now |
 | --- | --- | --- | --- |
 | `TestRacingPublishersStoreEveryStartInFewPages` | 13 of 1,500 | The library: a publisher dropped its start keys after six lost races for a page | It tries until its task times out, with a backoff of at most four round trips. 0 of 1,500; the slowest took 4.3 s of the 10, and 5 s with a limit of eight |
-| `TestOneOrgRaisesP99OfItsNeighborsByHalfAtMost`, large transactions: 152 ms, expected 150 | 11 of 295 | The p99 is the fifth slowest of 500 commits, and usually 141 ms. In the slow runs the head shrinks just after the burst, as in a split, and up to three more commits take over 150 ms | The same bound on the p99 of three runs together: 140 to 146 ms in 98 of 98. **That is weaker against a delay that only some runs have.** The library is unchanged: a split still [delays the neighbors](tenant-isolation.md#what-remains) |
 | Seed 1011 on its short ramp | 0 of 20. A normal model of its steps gives 0.7% | The lowest of eight counts of about 52 is divided by the highest. That ratio was 0.63 to 0.89, and the limit is 0.6 | **Open.** Dividing by the median, with the same floor in commits, would only halve the rate |
 
 `TestAttemptContinuesAcrossMergesOfAllItsHeads` now counts the intents, and so fails in 200 of 200 runs of the mutation that it used to miss.

@@ -60,18 +60,8 @@ func (s tenantSchema) putAgents(firstID, count, size int) closure {
 // disturbance is the work of noisyOrg on its own instance.
 type disturbance func(m *member, s tenantSchema)
 
-// measureNeighbors returns the p99 of the latencies of runCount calls of runNeighbors.
-func measureNeighbors(t *testing.T, runCount int, disturb disturbance) (p99 time.Duration) {
-	var latencies []time.Duration
-	for range runCount {
-		latencies = append(latencies, runNeighbors(t, disturb)...)
-	}
-	slices.Sort(latencies)
-	return latencies[len(latencies)*99/100]
-}
-
-// runNeighbors returns the latencies of 100 commits per second to the other orgs, in the 5 s from the start of disturb.
-func runNeighbors(t *testing.T, disturb disturbance) (latencies []time.Duration) {
+// measureNeighbors returns the p99 latency of 100 commits per second to the other orgs, in the 5 s from the start of disturb.
+func measureNeighbors(t *testing.T, disturb disturbance) (p99 time.Duration) {
 	synctest.Test(t, func(t *testing.T) {
 		t.Cleanup(func() { time.Sleep(time.Second) }) // Uploads outlast the instances.
 		f, s := newCluster(t, slowUploads{memstore.NewStore()}).openFleet(4), newTenantSchema()
@@ -88,16 +78,15 @@ func runNeighbors(t *testing.T, disturb disturbance) (latencies []time.Duration)
 		runOpenLoop(others, 10*time.Millisecond, 2*time.Second, putEvent)
 		var group sync.WaitGroup
 		group.Go(func() { disturb(noisy, s) })
-		latencies = runOpenLoop(others, 10*time.Millisecond, 5*time.Second, putEvent)
+		latencies := runOpenLoop(others, 10*time.Millisecond, 5*time.Second, putEvent)
 		group.Wait()
+		p99 = latencies[len(latencies)*99/100]
 	})
-	return latencies
+	return p99
 }
 
 func TestOneOrgRaisesP99OfItsNeighborsByHalfAtMost(t *testing.T) {
-	// The head splits in some runs of this case, and the p99 of one run has only five samples: see journal/continuous-integration.md.
-	runCounts := map[string]int{"large transactions": 3}
-	baseline := measureNeighbors(t, 1, func(*member, tenantSchema) {})
+	baseline := measureNeighbors(t, func(*member, tenantSchema) {})
 	for name, disturb := range map[string]disturbance{
 		"largest transaction": func(m *member, s tenantSchema) { m.commitTransaction(s.putAgents(0, 4000, 4000)) },
 		"large transactions": func(m *member, s tenantSchema) {
@@ -121,7 +110,7 @@ func TestOneOrgRaisesP99OfItsNeighborsByHalfAtMost(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			if p99 := measureNeighbors(t, max(runCounts[name], 1), disturb); p99 > baseline*3/2 {
+			if p99 := measureNeighbors(t, disturb); p99 > baseline*3/2 {
 				t.Errorf("p99=%v, expected at most 1.5 times %v", p99, baseline)
 			}
 		})
