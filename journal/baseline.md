@@ -106,3 +106,32 @@ No run had a violation, and every call was answered. **Only the third run of `10
 | Store-only | 233 / 611 | 188 / 360 | 180 / 346 |
 
 In the third run with leases, a poll took 1 / 5 ms, an operation 846 µs of CPU time, and a month $54,700. In the first, a poll took 33 / 303 ms.
+
+## Version 0.5 at `a71eaea4`
+
+`scripts/measure-one-machine.sh` alternated three times between `94799d98` and this commit, on 32 AMD EPYC cores. No run had a violation, and every call was answered.
+**The first pair was starved, and proves nothing:** its series waited for their cores for 1,399 and 488 of about 6,100 core-seconds, and the other four for 12 to 26.
+Peer runs shared the machine in pairs, except the new code's with leases. `94799d98` has no `--max-staleness`. Latencies are p50 / p99 in ms.
+
+| Figure | `94799d98` | `a71eaea4` |
+| --- | --- | --- |
+| Peers: `publish` | 222 / 646; 167 / 271; 166 / 263 | 154 / 303; 127 / 204; 129 / 209 |
+| Leases: `publish` | | 129 / 203; 125 / 200; 126 / 193 |
+| Late PUTs: `publish` | 228 / 900; 175 / 305; 175 / 303 | 153 / 297; 130 / 211; 131 / 214 |
+| `publish-checked` | 322 / 1,089; 238 / 367; 236 / 370 | 124 / **439**; 94 / **315**; 97 / **279** |
+| `poll`; in the new code with leases | 102 / 396; 65 / 115; 66 / 111 | 1.3 / 8.7; 0.9 / 4.9; 1.0 / 5.0 |
+| `poll` with `--max-staleness 1s` | | 1.1 / 6.8; 1.2 / 7.3; 1.1 / 6.0 |
+| µs per operation side by side; the new code with leases | 1,025; 1,047; 1,082 | 982; 873; 911 |
+| Those leased runs: `publish` p99; `poll` p99; first read, p99 | | 1,731, 196, 195; 751, 8.4, 8.3; 528, 373, 396 |
+| Peers: first read, p99 | 460; 463; 431 | 350; 371; 384 |
+| Peers: thousands of $ per month | 48.9; 53.8; 53.4 | 54.8; 56.7; 56.9 |
+| Leases: the same | | 53.1; 54.6; 55.0 |
+| Peers: MiB | 201; 183; 185 | 209; 205; 200 |
+| Store-only: `publish` | 192 / 453; 181 / 332; 180 / 334 | 181 / 345; 180 / 344; 180 / 341 |
+| Store-only: µs per operation | 1,322; 1,136; 1,154 | 1,113; 1,161; 1,107 |
+
+The store-only p99 is 7 to 12 ms above that of version 0.4 in both clean pairs.
+
+`publish-checked` misses its p99 of 260. Its p50 of 94 ms and its bill of $26,000 suggest that slugs and orgs had merged into one head, at 234 to 244 MiB. With 15 s of warm-up it had taken 116 / 211. The cause of the tail was not investigated.
+
+Two `shared-read` fleets on one machine, in store-only and peer mode, exhausted its cores in a trial and answered 76% and 29% of the calls of their worst operation. Alone, each answered all.
