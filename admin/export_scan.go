@@ -162,7 +162,7 @@ func (s *partitionScan) scanVersions(ctx context.Context, keys keyrange.Range) e
 			s.found.isOvertaken = s.found.isOvertaken || isCurrent && last.Flags&head.FlagErased != 0
 			switch {
 			case s.header.History:
-				s.encodeVersion(convertErasureToExpiry(last))
+				s.encodeVersion(last)
 			case !last.IsTombstone() || s.header.Since == 0 && streams.IsExpiry(&last):
 				s.encodeErr = cmp.Or(s.encodeErr, encodeCurrent(last))
 			default:
@@ -170,7 +170,7 @@ func (s *partitionScan) scanVersions(ctx context.Context, keys keyrange.Range) e
 				s.encodeDeletedKey(lastValue, last)
 			}
 		}
-		last = next
+		last = convertErasureToExpiry(next)
 		return s.encodeErr == nil
 	}
 	reader := s.reader

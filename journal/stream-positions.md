@@ -43,7 +43,9 @@ A wholly deleted stream keeps one tombstone, and so its name, until it is erased
 An independent test found a fourth: a raw import returned early if its input had no record, and so dropped the gap of a wholly expired stream.
 A fifth: an import of history rewrote an expired event and deleted it plainly, which ended the destination's own gap there. It now writes a marker in that case too.
 
-A sixth, from another independent test: an export or backup with history, and so a standby's first copy, wrote the tombstone of an unfinished erasure as a plain deletion. A consumer on the copy skipped those events.
+A sixth, from another independent test: an export or backup, and so a standby's first copy, wrote the tombstone of an unfinished erasure as a plain deletion. A consumer on the copy skipped those events.
 They are now exported as expired. A new `removal` value would have kept the true cause, but the copy may never finish the erasure, and trimming keeps only the gap of an expiry.
+The first fix covered only exports with history. Without history, an earlier expired event vouched for the erased positions.
+A seventh was on the primary: the check of a position ignored intents, so it saw an event whose committed expiry or erasure was not resolved yet, while the listing applied that removal. It now applies them too.
 
 The second fix also refuses if the source has only deleted the earlier events, and the third if the position's own event was deleted before a move. `stream_gaps_test.go` has a test of each.

@@ -39,8 +39,8 @@ func (r streamReader) checkPosition(ctx context.Context, scan Scan) error {
 		return nil
 	}
 	prefix, timestamp, _ := head.ParseAppendKey(position)
-	value, hasValue, err := r.pin.view.FindVersion(ctx, r.session.reader.Partitions.Objects, position)
-	if hasValue = hasValue && !value.IsTombstone() && r.includesVersion(&value); err != nil || hasValue && isOriginalEvent(&value) {
+	value, hasValue, err := r.findValue(ctx, position)
+	if err != nil || hasValue && isOriginalEvent(&value) {
 		return err
 	}
 	if !hasValue {
@@ -56,6 +56,17 @@ func (r streamReader) checkPosition(ctx context.Context, scan Scan) error {
 		err = fmt.Errorf("%w: appends after the position at timestamp %d have been removed; list again without After", failure.ErrHistoryUnavailable, timestamp)
 	}
 	return err
+}
+
+// findValue returns the stored value at position, after the committed intents that have replaced or deleted it.
+func (r streamReader) findValue(ctx context.Context, position string) (value tree.Entry, hasValue bool, err error) {
+	value, hasValue, err = r.pin.view.FindVersion(ctx, r.session.reader.Partitions.Objects, position)
+	if err != nil || !hasValue || value.IsTombstone() || !r.includesVersion(&value) {
+		return value, false, err
+	}
+	committed, err := r.session.listIntentEntries(ctx, r.pin, keyrange.ForKey(position))
+	value = r.session.getDeletions(r.pin).ApplyDeletions(slices.MaxFunc(append(committed, value), compareTimestamps))
+	return value, !value.IsTombstone(), err
 }
 
 // isOriginalEvent reports whether value is the version that appended an event to a log. Those expire oldest first, so no gap follows it.

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"log/slog"
 	"regexp"
 	"strings"
 	"testing"
@@ -12,6 +13,7 @@ import (
 	"github.com/nuvola-fleet/ledger"
 	"github.com/nuvola-fleet/ledger/admin"
 	"github.com/nuvola-fleet/ledger/internal/lab/jobtest"
+	"github.com/nuvola-fleet/ledger/objectstore"
 	"github.com/nuvola-fleet/ledger/table"
 	"github.com/nuvola-fleet/ledger/tuple"
 )
@@ -191,4 +193,70 @@ func TestMoveRefusesPositionOfDeletedEvent(t *testing.T) {
 		moved := importIntoNewDatabase(t, d.exportParent("acme", table.ExportOptions{}))
 		moved.requireRefusedPositions([]table.Record[string, string]{all[1], all[0], all[2]}, 1)
 	})
+}
+
+// With a dedicated status, a removal stays an intent between its commit and its resolution. Its instance dies after each count of PUTs.
+func TestUnresolvedRemovalSkipsNoEvent(t *testing.T) {
+	for name, removeEvents := range map[string]removalCall{
+		"erasure": func(ctx context.Context, db *ledger.DB) error {
+			return events.EraseStream(ctx, db, "acme", jobtest.WithNewID())
+		},
+		"expiry": func(ctx context.Context, db *ledger.DB) error {
+			return errors.Join(events.DeclareRetention(db, ledger.Retention{MaxAge: time.Hour}), db.ApplyRetention(ctx))
+		},
+	} {
+		for headPutCount, isFinished := int64(0), false; !isFinished; headPutCount++ {
+			runInDatabase(t, func(t *testing.T, d *database) {
+				d.appendNumberedEvents("acme", 1, 3)
+				all, err := events.LoadRange(t.Context(), d.db, table.Query{})
+				d.requireError(err, nil)
+				time.Sleep(2 * time.Hour)
+				d.appendNumberedEvents("acme", 4, 4)
+				time.Sleep(time.Minute)
+				store := &limitedStore{Store: d.GetStore()}
+				store.remainingCount.Store(headPutCount)
+				db, err := ledger.OpenDatabase(t.Context(), struct {
+					objectstore.Store
+					objectstore.Clock
+				}{store, store.Store.(objectstore.Clock)}, ledger.WithStatusPlacement(ledger.DedicatedStatus), ledger.WithLogger(slog.New(slog.DiscardHandler)))
+				d.requireError(err, nil)
+				t.Cleanup(func() { _ = db.Close(t.Context()) }) // It reports that the context has ended.
+				if err = removeEvents(t.Context(), db); err != nil && headPutCount == 100 {
+					t.Fatalf("%s: err=%v with headPutCount=%d", name, err, headPutCount)
+				}
+				isFinished = err == nil
+				rest, err := events.LoadRange(t.Context(), d.db, table.Query{Prefix: tuple.Tuple{"acme"}, After: all[0].Position})
+				if !errors.Is(err, ledger.ErrHistoryUnavailable) && (err != nil || len(rest) != len(all) || isFinished) {
+					t.Errorf("%s, headPutCount=%d: eventCount=%d err=%v, expected all later events or ErrHistoryUnavailable", name, headPutCount, len(rest), err)
+				}
+			}, ledger.WithStatusPlacement(ledger.DedicatedStatus))
+			isFinished = isFinished || headPutCount == 100
+		}
+	}
+}
+
+// The gap of the expired event must not vouch for the positions after it.
+func TestCopyWithoutHistoryKeepsGapOfUnfinishedErasure(t *testing.T) {
+	for replyCount, isStalled := 0, true; isStalled && !t.Failed(); replyCount++ {
+		runInDatabase(t, func(t *testing.T, d *database) {
+			d.requireError(events.DeclareRetention(d.db, ledger.Retention{MaxAge: time.Hour}), nil)
+			d.appendNumberedEvents("acme", 0, 0)
+			d.applyRetentionAfter(2 * time.Hour)
+			d.appendNumberedEvents("acme", 1, 3)
+			all, err := events.LoadRange(t.Context(), d.db, table.Query{})
+			d.requireError(err, nil)
+			resume := d.startStalledCall(func(ctx context.Context, db *ledger.DB) error {
+				return events.EraseStream(ctx, db, "acme", jobtest.WithNewID())
+			}, replyCount)
+			if isStalled = resume != nil; !isStalled {
+				return
+			}
+			d.appendNumberedEvents("acme", 4, 4)
+			rest, err := events.LoadRange(t.Context(), d.copyDatabase().db, table.Query{Prefix: tuple.Tuple{"acme"}, After: all[0].Position})
+			if !errors.Is(err, ledger.ErrHistoryUnavailable) && (err != nil || len(rest) != len(all)) {
+				t.Errorf("replyCount=%d: eventCount=%d err=%v, expected all later events or ErrHistoryUnavailable", replyCount, len(rest), err)
+			}
+			d.requireError(resume(), nil)
+		})
+	}
 }
