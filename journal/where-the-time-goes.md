@@ -45,7 +45,7 @@ A typical publish is 1.7 times its limit, and the p99 2.2 times. The machines mo
 
 | Case | Measurement | State |
 | --- | --- | --- |
-| Members without peers | With all peer traffic cut, answered publishes fell from 4,200 to 500 per second. The store had 30,000 PUTs per second, half of them conflicts, and sent 6.8 GB/s. Version 0.4 answered all, with 135 heads instead of 40 and on 150 clients | [Analysis](peer-cut.md) |
+| Members without peers | With all peer traffic cut, answered publishes fell from 4,200 to 500 per second. The store had 30,000 PUTs per second, half of them conflicts, and sent 6.8 GB/s. Version 0.4 answered all, with 135 heads instead of 40 and on 150 clients | [Partly fixed](bug-peer-cut-collapses.md), and not run again |
 | Owners that pause every other second | The p99 stayed above 1 s for 11 s. In the leased run, it was under 500 ms after 4 s | Not examined |
 | New members under random 503s | For 7 s, calls failed on the two machines with the last replacements of a deployment. They spent their time outside any request. The [wait for a first measurement of the clocks](fleet-time.md) lasts up to 8 s | A guess. A deployment of 60 instances beside 503s had no failure in virtual time |
 | 3 million waits | No agent was stale, against 1,762 with version 0.4. The clients were 21% idle, and `notify` had a p99 of 852 ms | The question is answered, and the latency is missed |
