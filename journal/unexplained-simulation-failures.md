@@ -53,12 +53,12 @@ The first version of that test passed without the fix: `OpenDatabase` happened t
 
 ## The long run of version 0.5
 
-Each run had a new seed, from 2000000 to 2072719 and from 3000000 to 3037999, plus the base of its test. The build was that of `scripts/build-simulation.sh`.
+Each run had a new seed, from 2000000 to 2075719 and from 3000000 to 3040999, plus the base of its test. The build was that of `scripts/build-simulation.sh`.
 The code changed during the run, so each batch used a recent commit, and the second table gives the count for each.
 
 | Test | Seeds | Failed |
 | --- | --- | --- |
-| `TestSimulation` | 73,500 | 2 |
+| `TestSimulation` | 79,500 | 2 |
 | `TestSimulation` with `-fleet=peers` | 11,000 | 1 |
 | `TestReadLeases` | 6,600 | 0 |
 | `TestRemovals` | 7,600 | 0 |
@@ -67,7 +67,7 @@ The code changed during the run, so each batch used a recent commit, and the sec
 | `TestTenants` | 740 | 0 |
 | `TestLifecycle` | 640 | 0 |
 | `TestDeletions` | 640 | 0 |
-| All | 110,720 | 3 |
+| All | 116,720 | 3 |
 
 | Commit | Seeds |
 | --- | --- |
@@ -81,13 +81,13 @@ The code changed during the run, so each batch used a recent commit, and the sec
 | a71eaea4 | 13,220 |
 | faf09145 | 9,060 |
 | cd679884 | 16,120 |
-| 97c53093 | 5,000 |
+| 97c53093 | 11,000 |
 
 | Seed | Failure | Cause |
 | --- | --- | --- |
 | 2022498, peers, at 35354cce | Timestamp order, by 30 s, and by up to an hour in replays | [The end of the holdover](bug-unmeasured-member-uses-own-clock.md#the-end-of-the-holdover). Before the fix the seed failed within 10 runs and within 20. After it, 40 runs passed |
 | 3027410, at cd679884 | Progress: transactions with a timeout of 250 ms were refused for 60 s | [A resigned member is no clock reference](bug-resigned-reference-delays-commits.md). It is open |
-| 2070250, at cd679884 | Progress: the same refusals, in store-only mode | What remains of seed 912265. The narrowing ended after one GET, and was not repeated for a minute. Probably the estimate of the round trip was still high from the faults, so that the bounds counted as narrow. It is open |
+| 2070250, at cd679884 | Progress: the same refusals, in store-only mode | What remains of seed 912265. The narrowing ended after one GET, and was not repeated for a minute. Probably the estimate of the round trip was still high from the faults, so that the bounds counted as narrow. Only a narrowing that fails now delays the next one (`TestShortCallsCommitAtStoreTimeAfterSlowReplies`). The seed then passed 20 runs |
 
 A seed of `TestSimulation` took about 0.5 s of CPU time, with a flat profile. One of `TestTenants`, `TestLifecycle` or `TestDeletions` took about ten times as long, hence their small share.
 These simulations have no standby. The randomized tests of the other packages ran with more seeds than in CI, from 0, and none failed:

@@ -104,7 +104,11 @@ func (c *Clock) startClockCheck(names Names, readHeads func(context.Context) err
 // startNarrowing has its own interval, because an instance can change to the store's time between two checks.
 func (c *Clock) startNarrowing(names Names) {
 	if reading := c.readClocks(); reading.source == sourceStore && c.isWide(reading.bounds) {
-		c.startIfDue(&c.nextNarrowingUptime, func(ctx context.Context, _ bool) { c.narrowTimeBounds(ctx, names) })
+		c.startIfDue(&c.nextNarrowingUptime, func(ctx context.Context, _ bool) {
+			if c.narrowTimeBounds(ctx, names); !c.isWide(c.readClocks().bounds) {
+				c.nextNarrowingUptime.Store(0) // The bounds count as wide again if the round trip falls.
+			}
+		})
 	}
 }
 

@@ -224,3 +224,25 @@ func TestShortCallsCommitAfterChangeToStoreTime(t *testing.T) {
 		c.requireShortCallCommits(db)
 	})
 }
+
+// Slow replies make wide bounds count as narrow, which ends the first narrowing.
+func TestShortCallsCommitAtStoreTimeAfterSlowReplies(t *testing.T) {
+	runScenario(t, threePartitions, func(c *cluster) {
+		connection := &dateHeaderConnection{Connection: scenario.NewConnection(c.store)}
+		slowReplies := connection.DelayReplies(scenario.MatchAll, 4*scenario.RoundTrip)
+		sleepUntilWholeSecond()
+		db, err := ledger.OpenDatabase(c.t.Context(), connection, withClockOffset(time.Hour), ledger.WithLogger(slog.New(slog.DiscardHandler)))
+		requireNoError(c.t, err)
+		defer func() { requireNoError(c.t, db.Close(c.t.Context())) }()
+		_, err = db.RunTransaction(c.t.Context(), putValues("a=0"))
+		requireNoError(c.t, err)
+		time.Sleep(5 * time.Second)
+		slowReplies.StopMatching()
+		for range 30 {
+			sleepUntilWholeSecond()
+			_, err = db.GetEntry(c.t.Context(), "a")
+			requireNoError(c.t, err)
+		}
+		c.requireShortCallCommits(db)
+	})
+}
