@@ -330,3 +330,15 @@ A Go panic would have printed. The client now reports any such exit with its sta
 
 The dependency graph uses only the edges that all matching versions imply, so it can miss an anomaly among absent keys or equal
 counter values.
+
+## The last checks of version 0.5
+
+Two models that had not written the code recorded calls on separate processes, with all features together, under kills, pauses, network cuts and failures of storage nodes.
+
+| Commits | Recorded | Finds, all fixed |
+| --- | --- | --- |
+| `4b59af8b` | 28,000 commits, 480,000 reads, 520 faults | [The expiry deleted records that a cancellation had to return](record-expiry.md), which lost data. [A late renewal shortened a lease](leases.md#late-renewals). Reads after a refused write missed the transaction's own writes. A [standby](standby.md) showed versions before a gap. A cancellation did not say that its count omitted trimmed deletions |
+| `a71eaea4` to `b175194d` | 70,000 commits, 1.4 million reads, 450 faults | [Consumers skipped removed events](stream-positions.md), in copies made during an erasure and beside an unresolved removal. An expiry in flight stopped a restore |
+
+No run had a stale read, a wrong total or a lost commit. Nearly every find needed two features at once, and most came from reading the code and not from the random faults.
+The second check found three bugs in 25 minutes, so more of that kind are likely among removals, copies and jobs.
