@@ -56,7 +56,7 @@ func TestStoredFormatsAreReadable(t *testing.T) {
 	if *writesFixture {
 		synctest.Test(t, writeFixture)
 	}
-	for version := 1; version < codec.FormatVersion; version++ {
+	for version := 1; version <= codec.FormatVersion; version++ {
 		synctest.Test(t, func(t *testing.T) { checkFixture(t, version) })
 	}
 }
@@ -82,7 +82,12 @@ func checkFixture(t *testing.T, version int) {
 		}
 	}
 	expected := strings.Join(fixture.ExportRecords, "")
-	export := strings.Replace(removeDatabaseID(exportDatabase(t, db, admin.ExportOptions{History: true})), `"version":3`, `"version":2`, 1)
+	export := removeDatabaseID(exportDatabase(t, db, admin.ExportOptions{History: true}))
+	if version <= 2 {
+		export = strings.Replace(export, `"version":3`, `"version":2`, 1)
+	} else {
+		expected = removeDatabaseID(expected)
+	}
 	if version == 1 {
 		export = strings.NewReplacer(`"version":2`, `"version":1`, `,"legacy":true`, "").Replace(export)
 	}
@@ -112,7 +117,7 @@ func checkFixture(t *testing.T, version int) {
 		// A put releases the entry that the fixture's release wrote.
 		mustSucceed(t, errors.Join(putMember(t, current, "ada", "next@example.test"), putMember(t, current, "bob", "new@example.test")))
 		mustPutValue(t, current, "key/0001", nil)
-		checkIdempotencyRecords(t, current, version >= 2)
+		checkIdempotencyRecords(t, current, version >= 2, version >= 3)
 	}
 	checkErasure(t, db, store)
 	if status, err := admin.GetFormatStatus(t.Context(), db); err != nil || status.DatabaseVersion != codec.FormatVersion {
@@ -131,7 +136,7 @@ func checkErasure(t *testing.T, db *ledger.DB, store objectstore.Store) {
 }
 
 // checkIdempotencyRecords leaves a record with a prefix and a request digest, and a refusal.
-func checkIdempotencyRecords(t *testing.T, db *ledger.DB, expectsReplay bool) {
+func checkIdempotencyRecords(t *testing.T, db *ledger.DB, expectsReplay, expectsFinalRefusal bool) {
 	runCall := func(key string, outcome error) (ledger.Commit, error) {
 		return db.RunTransaction(t.Context(), func(*ledger.Tx) error { return outcome },
 			ledger.WithIdempotencyKey(key), ledger.WithIdempotencyPrefix("key/"), ledger.WithRequestDigest([]byte("request")))
@@ -139,8 +144,12 @@ func checkIdempotencyRecords(t *testing.T, db *ledger.DB, expectsReplay bool) {
 	if commit, err := runCall("committed", nil); err != nil || commit.IsReplay != expectsReplay {
 		t.Errorf("IsReplay=%t err=%v, expected IsReplay=%t", commit.IsReplay, err, expectsReplay)
 	}
-	if _, err := runCall("refused", ledger.ErrNotFound); !errors.Is(err, ledger.ErrNotFound) {
-		t.Errorf("err=%v, expected the closure's error", err)
+	expectedErr := ledger.ErrNotFound
+	if expectsFinalRefusal {
+		expectedErr = ledger.ErrEarlierCallFailed
+	}
+	if _, err := runCall("refused", ledger.ErrNotFound); !errors.Is(err, expectedErr) {
+		t.Errorf("err=%v, expected %v", err, expectedErr)
 	}
 }
 
@@ -229,7 +238,8 @@ func writeFixture(t *testing.T) {
 	}
 	mustPutValue(t, db, "erased/1", largeValue)
 	mustSucceed(t, errors.Join(db.EraseRange(t.Context(), ledger.KeyRange{Prefix: "erased/"}, jobtest.WithNewID()), db.EraseHistory(t.Context(), "key/0000", jobtest.WithNewID())))
-	checkIdempotencyRecords(t, db, false)
+	checkIdempotencyRecords(t, db, false, false)
+	time.Sleep(time.Minute) // A flush would make the split fail.
 	manager, view := loadView(t, db, "")
 	mustSucceed(t, manager.Maintenance.SplitHead(t.Context(), view, []string{keyrange.UserNamespace + "key/0003", keyrange.UserNamespace + "l", keyrange.UserNamespace + "z"}))
 	mustSucceed(t, db.Close(t.Context()))

@@ -1,5 +1,5 @@
 // Package releases tests that what each release has stored still opens, migrates and imports.
 //
-// testdata/VERSION.json was written by that release's own code, and never changes. To add one, copy the files of
+// testdata/VERSION*.json were written by that release's own code, and never change. To add a release, copy the files of
 // testdata/generator up to its version into a new directory of its checkout, and run "go test" there with FIXTURE_PATH set.
 package releases

@@ -40,13 +40,14 @@ type fixture struct {
 	*testing.T `json:"-"`
 	version    string
 
-	Database, Backup                                           map[string][]byte
+	Database, Backup, Standby                                  map[string][]byte
+	LeaseToken                                                 ledger.Timestamp
 	Export, Increment, TenantExport, Cursor, FeedCursor, Token string
 }
 
 // runOnFixtures runs script for each release from firstVersion.
 func runOnFixtures(t *testing.T, firstVersion string, script func(*fixture)) {
-	for _, version := range []string{"0.1", "0.2", "0.3", "0.4"} {
+	for _, version := range []string{"0.1", "0.2", "0.3", "0.4", "0.5"} {
 		if version < firstVersion {
 			continue
 		}
@@ -179,12 +180,12 @@ func TestDatabaseMigrates(t *testing.T) {
 	})
 }
 
-func TestFormat2DatabaseWorksBeforeFinalization(t *testing.T) {
+func TestDatabaseWorksBeforeFinalization(t *testing.T) {
 	runOnFixtures(t, "0.2", func(f *fixture) {
 		db := f.openDatabase(f.createStore(f.Database))
 		f.requireCursorsAndToken(db)
 		f.requireSignups(db, 6)
-		f.requireFormatVersion(db, 2)
+		f.requireFormatVersion(db, map[string]int{"0.2": 2, "0.3": 2, "0.4": 2, "0.5": 3}[f.version])
 	})
 }
 

@@ -33,7 +33,8 @@ var (
 )
 
 var fixture struct {
-	Database, Backup                                           map[string][]byte
+	Database, Backup, Standby                                  map[string][]byte
+	LeaseToken                                                 ledger.Timestamp
 	Export, Increment, TenantExport, Cursor, FeedCursor, Token string
 }
 
