@@ -9,6 +9,7 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/engine"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
+	"github.com/nuvola-fleet/ledger/internal/jobs/standby"
 	"github.com/nuvola-fleet/ledger/internal/partition"
 )
 
@@ -42,11 +43,27 @@ func GetReadOnlyState(ctx context.Context, db *ledger.DB) (state ReadOnlyState, 
 	return state, err
 }
 
+// ErrReplacedByStandby is the ErrInvalidArgument with which [SetReadOnly] refuses to make a primary writable once
+// the promotion of its standby can no longer be stopped.
+var ErrReplacedByStandby = standby.ErrReplaced
+
 // SetReadOnly makes the database refuse all writes with ledger.ErrReadOnly, or accept them again. Reads, feeds and backups continue.
 //
 // Once it has made the database read-only, no transaction commits, not even one of a paused instance. A backup
 // that starts afterwards therefore has every commit. After an error, call it again.
+//
+// With false, it also stops an unfinished planned promotion of a standby, or returns [ErrReplacedByStandby].
 func SetReadOnly(ctx context.Context, db *ledger.DB, isReadOnly bool) error {
+	return setReadOnly(ctx, db, isReadOnly, false)
+}
+
+// ForceWritable is [SetReadOnly] with false that also releases a primary whose standby has been promoted. It is for the loss
+// of that standby: nothing keeps the two databases from accepting conflicting writes.
+func ForceWritable(ctx context.Context, db *ledger.DB) error {
+	return setReadOnly(ctx, db, false, true)
+}
+
+func setReadOnly(ctx context.Context, db *ledger.DB, isReadOnly, isForced bool) error {
 	state, err := GetReadOnlyState(ctx, db)
 	if err = cmp.Or(err, engine.UnwrapHandle(db).GetReader().Partitions.Directory.RefuseStandby()); err != nil {
 		return err
@@ -63,7 +80,13 @@ func SetReadOnly(ctx context.Context, db *ledger.DB, isReadOnly bool) error {
 		if err := e.RaiseFence(ctx, sequence); err != nil {
 			return err
 		}
-		if err := e.RaiseFence(ctx, head.NewReadOnlyFence(sequence, isReadOnly)); err != nil || !isReadOnly {
+		fence := head.NewReadOnlyFence(sequence, isReadOnly)
+		if !isReadOnly {
+			if err := standby.RevokeSuccession(ctx, e, state.maxVersion, fence.Version, isForced); err != nil {
+				return err
+			}
+		}
+		if err := e.RaiseFence(ctx, fence); err != nil || !isReadOnly {
 			return err
 		}
 		// An attempt whose writes are all intents already needs no further write to commit.

@@ -24,6 +24,9 @@ type StandbyStatus struct {
 	IsPromoted bool      `json:"is_promoted"`
 	// IsLossless means that the promotion has stopped the primary, and has copied all its commits.
 	IsLossless bool `json:"is_lossless"`
+	// IsPrimaryFenced means that the primary is read-only, and refuses the promotion of its other standbys.
+	// After a forced promotion, only the result of [PromoteStandby] has it.
+	IsPrimaryFenced bool `json:"is_primary_fenced"`
 	// IsSealed means that a promotion has fixed the last checkpoint, so that replication has ended. OnStatus never reports it.
 	IsSealed bool `json:"is_sealed"`
 	// HasPendingRemovals means that the standby still stores versions that an erasure or a retention policy had removed by CurrentAt.
@@ -31,7 +34,7 @@ type StandbyStatus struct {
 }
 
 func convertCheckpoint(c directory.Checkpoint) StandbyStatus {
-	return StandbyStatus{c.Location, ledger.Timestamp(c.Timestamp), time.UnixMicro(int64(c.CurrentAt)).UTC(), c.IsPromoted, c.IsLossless, c.IsPromoted, c.HasPurges}
+	return StandbyStatus{c.Location, ledger.Timestamp(c.Timestamp), time.UnixMicro(int64(c.CurrentAt)).UTC(), c.IsPromoted, c.IsLossless, c.IsLossless, c.IsPromoted, c.HasPurges}
 }
 
 // GetStandbyStatus returns ledger.ErrInvalidArgument if db never was a standby.
@@ -109,60 +112,4 @@ func runOnReplica(ctx context.Context, db *ledger.DB, name string, run func(cont
 		return err
 	}
 	return e.RunUnboundedOperation(ctx, name, func(ctx context.Context) error { return run(ctx, replica) })
-}
-
-// ErrOtherStandbyPromoted is the ErrInvalidArgument of [PromoteStandby] once the promotion of another standby
-// has stopped the same primary. If that promotion will never finish, [SetReadOnly] with false releases the primary.
-var ErrOtherStandbyPromoted = standby.ErrOtherSuccessor
-
-// PromoteOptions configure [PromoteStandby]. Exactly one field must be set.
-type PromoteOptions struct {
-	// Primary is made read-only, and the standby then gets all its commits.
-	Primary *ledger.DB
-	// Force is for an unreachable primary. The database keeps the whole transactions up to the returned checkpoint, and lacks
-	// all later ones. Nothing stops the primary: its instances keep acknowledging commits until you fence it.
-	Force bool
-}
-
-// PromoteStandby turns the standby db into an ordinary database. No replicator can add a version afterwards. Idempotency keys, job IDs and
-// feed cursors of the primary keep working. Every instance, db included, must open the database again. After an error, call it again.
-// With Primary, it returns ledger.ErrInvalidArgument once a forced promotion has begun, and [ErrOtherStandbyPromoted] for a second standby.
-func PromoteStandby(ctx context.Context, db *ledger.DB, options PromoteOptions) (StandbyStatus, error) {
-	if (options.Primary != nil) == options.Force {
-		return StandbyStatus{}, fmt.Errorf("%w: a promotion needs either Primary or Force", ledger.ErrInvalidArgument)
-	}
-	status, err := GetStandbyStatus(ctx, db)
-	if err == nil && engine.UnwrapHandle(db).GetReader().Partitions.Directory.Standby != nil {
-		if err = runPromotion(ctx, db, options, status.IsSealed); err == nil {
-			status, err = GetStandbyStatus(ctx, db)
-		}
-	}
-	if err == nil && !options.Force && !status.IsLossless {
-		err = standby.ErrForced
-	}
-	return status, err
-}
-
-func runPromotion(ctx context.Context, db *ledger.DB, options PromoteOptions, isSealed bool) error {
-	return runOnReplica(ctx, db, "promote", func(ctx context.Context, replica *standby.Replica) error {
-		if options.Force {
-			return replica.Promote(ctx, nil)
-		}
-		primary := engine.UnwrapHandle(options.Primary)
-		if err := replica.CheckPrimary(ctx, primary); err != nil {
-			return err
-		}
-		if !isSealed {
-			if err := SetReadOnly(ctx, options.Primary, true); err != nil {
-				return fmt.Errorf("stop the writes of the primary: %w", err)
-			}
-		}
-		return replica.Promote(ctx, &standby.Primary{Engine: primary, LoadFence: func(ctx context.Context) (uint64, error) {
-			state, err := GetReadOnlyState(ctx, options.Primary)
-			if state.WritablePartitionCount > 0 {
-				return 0, err
-			}
-			return state.maxVersion, err
-		}})
-	})
 }

@@ -42,7 +42,10 @@ func TestRepeatedPromotionLosesNoCommitAfterReturnToPrimary(t *testing.T) {
 			if isPromoted = status.IsPromoted || firstErr == nil; isPromoted {
 				return
 			}
-			mustSucceed(t, admin.SetReadOnly(ctx, primary, false))
+			if err = admin.SetReadOnly(ctx, primary, false); errors.Is(err, admin.ErrReplacedByStandby) && status.IsSealed {
+				err = admin.ForceWritable(ctx, primary)
+			}
+			mustSucceed(t, err)
 			mustPutValue(t, primary, "key", []byte("later"))
 			mustSucceed(t, admin.SetReadOnly(ctx, primary, true))
 			_, err = admin.PromoteStandby(ctx, standby, admin.PromoteOptions{Primary: primary})

@@ -96,8 +96,10 @@ func newPromoteCommand() *cobra.Command {
 		Long: `Make the primary read-only, copy its last commits, and let the standby at --store accept writes.
 Nothing is lost. Restart all instances with the standby's URL afterwards.
 
---force does not contact the primary. The database keeps the whole transactions up to the printed
-checkpoint, and loses the later ones. Stop the primary's instances yourself.
+--force does not need the primary. The database keeps the whole transactions up to the printed
+checkpoint, and loses the later ones. If the primary answers within 10 s, it is made read-only,
+and the promotion of a second standby is refused. Otherwise stop its instances yourself, and
+repeat the command when it is back.
 
 After an error, run the command again.`,
 		Example: `  ledger --store s3://fleet-west/standby promote --yes`,
@@ -108,14 +110,26 @@ After an error, run the command again.`,
 			}
 			return runWithDatabase(command, func(db *ledger.DB) error {
 				status, err := admin.GetStandbyStatus(command.Context(), db)
+				isCalled := false
 				promote := func(primary *ledger.DB) (err error) {
-					status, err = admin.PromoteStandby(command.Context(), db, admin.PromoteOptions{Primary: primary, Force: primary == nil})
+					isCalled = true
+					status, err = admin.PromoteStandby(command.Context(), db, admin.PromoteOptions{Primary: primary, Force: isForced || primary == nil})
 					return err
 				}
 				switch {
 				case err != nil:
-				case isForced || status.IsLossless:
+				case status.IsLossless:
 					err = promote(nil)
+				case isForced:
+					if err = runWithPrimary(command, status.PrimaryLocation, promote); !isCalled {
+						command.PrintErrf("The promotion continues without the primary: %s\n", escapeControlCharacters(err.Error()))
+						err = promote(nil)
+					}
+					if err == nil && status.IsPrimaryFenced {
+						command.PrintErrln("The primary is read-only.")
+					} else if err == nil {
+						command.PrintErrln("The primary may still accept writes. Stop its instances, and repeat this command when it is reachable.")
+					}
 				default:
 					if err = runWithPrimary(command, status.PrimaryLocation, promote); err != nil && !errors.Is(err, admin.ErrOtherStandbyPromoted) {
 						err = fmt.Errorf("%w; run the command again, or add --force if the primary is lost", err)
@@ -129,7 +143,7 @@ After an error, run the command again.`,
 		},
 	}
 	command.Flags().BoolVar(&isConfirmed, "yes", false, "confirm the promotion")
-	command.Flags().BoolVar(&isForced, "force", false, "do not contact the primary, and lose its commits after the checkpoint")
+	command.Flags().BoolVar(&isForced, "force", false, "do not depend on the primary, and lose its commits after the checkpoint")
 	addReportFlag(command, &printsJSON)
 	return command
 }

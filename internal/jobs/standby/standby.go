@@ -9,6 +9,7 @@
 //   - Each pass has the unfinished purges of its predecessor.
 //   - A promotion seals the last staged pass and finishes it, with its purges. A paused process can then only repeat what has been applied.
 //   - A planned promotion seals only the standby that the primary stores as the successor for the version of its read-only fence.
+//   - A promotion that reaches the primary makes its claim there final before the standby accepts a write.
 //
 // None of them depends on a clock, or on which process is active.
 package standby
@@ -343,6 +344,9 @@ func (r *Replica) Promote(ctx context.Context, primary *Primary) error {
 			return err
 		} else if fence != r.pass.PrimaryFence {
 			return errPrimaryChanged
+		}
+		if err := primary.confirmSuccession(ctx, r.getNames().ID, r.pass.PrimaryFence); err != nil {
+			return err
 		}
 	}
 	if err := r.updateCheckpoint(ctx, func(c *directory.Checkpoint) {

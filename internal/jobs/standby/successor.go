@@ -3,47 +3,130 @@ package standby
 import (
 	"context"
 	"fmt"
+	"math"
 
 	"github.com/nuvola-fleet/ledger/internal/base/failure"
+	"github.com/nuvola-fleet/ledger/internal/engine"
 	"github.com/nuvola-fleet/ledger/internal/format/codec"
 	"github.com/nuvola-fleet/ledger/internal/storeio"
 )
 
-// successor is the one standby that may be promoted while the read-only fence of its primary has fenceVersion.
-type successor struct {
+// One object of a primary orders its promotions and its returns to the writable state. A planned promotion stores a revocable claim
+// before its last pass. Every promotion that reaches the primary stores a final claim before its standby can accept a write. A
+// return to the writable state revokes the claim before it lifts the fence, and is refused by a final one.
+
+// claim names the standby that may be promoted while the read-only fence of its primary has fenceVersion. A revocation has the zero id.
+type claim struct {
 	fenceVersion uint64
 	id           storeio.DatabaseID
+	// isRevocable is false in a claim of version 0.5, whose promotion may have finished.
+	isRevocable bool
 }
 
-// ErrOtherSuccessor refuses the planned promotion of a second standby.
-var ErrOtherSuccessor = fmt.Errorf("%w: the promotion of another standby of the primary has begun or finished", failure.ErrInvalidArgument)
+// finalVersion is the fenceVersion of a final claim, which no change of the fence ends.
+const finalVersion = math.MaxUint64
 
-// claimSuccession makes the standby with id the successor of p, whose read-only fence has fenceVersion. It is safe to repeat.
-func (p *Primary) claimSuccession(ctx context.Context, id storeio.DatabaseID, fenceVersion uint64) error {
-	partitions, claim := p.Engine.GetReader().Partitions, successor{fenceVersion, id}
-	object := storeio.ListObject[successor]{
+// isBinding reports whether the standby of c may accept writes. fenceVersion is the highest that a head of the primary has.
+func (c claim) isBinding(fenceVersion uint64) bool {
+	return c.id != storeio.DatabaseID{} && !c.isRevocable && c.fenceVersion >= fenceVersion
+}
+
+var (
+	// ErrOtherSuccessor refuses the promotion of a second standby.
+	ErrOtherSuccessor = fmt.Errorf("%w: the promotion of another standby of the primary has begun or finished", failure.ErrInvalidArgument)
+	// ErrReplaced refuses to make a primary writable beside its successor.
+	ErrReplaced = fmt.Errorf("%w: a promotion has replaced this database with its standby", failure.ErrInvalidArgument)
+)
+
+func (c claim) newOtherSuccessorError() error {
+	return fmt.Errorf("%w: it is database %x; use that one, or finish its promotion", ErrOtherSuccessor, c.id)
+}
+
+// updateClaim replaces the claim of primary with the result of decide, unless that returns an error.
+// The object is a list, in which a second element marks a revocable claim. Version 0.5 reads only the first.
+func updateClaim(ctx context.Context, primary *engine.Engine, decide func(stored claim) (claim, error)) (refusal error) {
+	partitions := primary.GetReader().Partitions
+	object := storeio.ListObject[claim]{
 		Client: partitions.Store, Name: partitions.Directory.Names.GetStandbyPrefix() + "successor", Kind: codec.KindStandby,
-		PutItem: func(e *codec.Encoder, s successor) {
-			e.PutUint(s.fenceVersion)
-			e.PutFixed(s.id[:])
+		PutItem: func(e *codec.Encoder, c claim) {
+			e.PutUint(c.fenceVersion)
+			e.PutFixed(c.id[:])
 		},
-		GetItem: func(d *codec.Decoder) (s successor) {
-			s.fenceVersion = d.GetUint()
-			d.GetFixed(s.id[:])
-			return s
+		GetItem: func(d *codec.Decoder) (c claim) {
+			c.fenceVersion = d.GetUint()
+			d.GetFixed(c.id[:])
+			return c
 		},
 	}
-	stored, err := object.UpdateItems(ctx, func(stored []successor) []successor {
-		if len(stored) > 0 && stored[0].fenceVersion >= fenceVersion {
-			return stored
+	_, err := object.UpdateItems(ctx, func(items []claim) []claim {
+		var next claim
+		if len(items) > 0 {
+			next = claim{items[0].fenceVersion, items[0].id, len(items) > 1}
 		}
-		return []successor{claim}
+		switch next, refusal = decide(next); {
+		case refusal != nil:
+			return items
+		case next.isRevocable:
+			return []claim{next, {}}
+		}
+		return []claim{next}
 	})
-	switch {
-	case err != nil || stored[0] == claim:
+	if err != nil {
 		return err
-	case stored[0].fenceVersion > fenceVersion:
-		return errPrimaryChanged
 	}
-	return fmt.Errorf("%w: it is database %x; use that one, or finish its promotion", ErrOtherSuccessor, stored[0].id)
+	return refusal
+}
+
+// claimSuccession stores the revocable claim of the standby with id. p's read-only fence has fenceVersion. It is safe to repeat.
+func (p *Primary) claimSuccession(ctx context.Context, id storeio.DatabaseID, fenceVersion uint64) error {
+	return updateClaim(ctx, p.Engine, func(stored claim) (claim, error) {
+		switch {
+		case stored.fenceVersion < fenceVersion:
+			return claim{fenceVersion, id, true}, nil
+		case stored.id == id:
+			return stored, nil
+		case stored.id == storeio.DatabaseID{}:
+			return stored, errPrimaryChanged
+		}
+		return stored, stored.newOtherSuccessorError()
+	})
+}
+
+// confirmSuccession makes the claim final that claimSuccession has stored for fenceVersion.
+func (p *Primary) confirmSuccession(ctx context.Context, id storeio.DatabaseID, fenceVersion uint64) error {
+	return updateClaim(ctx, p.Engine, func(stored claim) (claim, error) {
+		switch {
+		case stored.id == id && (stored.fenceVersion == fenceVersion || stored.fenceVersion == finalVersion):
+			return claim{fenceVersion: finalVersion, id: id}, nil
+		case stored.id == id || stored.id == storeio.DatabaseID{}:
+			return stored, errPrimaryChanged
+		}
+		return stored, stored.newOtherSuccessorError()
+	})
+}
+
+// ForceSuccession stores the final claim of the standby with id, even in place of a revocable claim of another.
+// fenceVersion is the highest version of the read-only fence in primary, or 0 if that is unknown.
+func ForceSuccession(ctx context.Context, primary *engine.Engine, id storeio.DatabaseID, fenceVersion uint64) error {
+	return updateClaim(ctx, primary, func(stored claim) (claim, error) {
+		if stored.id != id && stored.isBinding(fenceVersion) {
+			return stored, stored.newOtherSuccessorError()
+		}
+		return claim{fenceVersion: finalVersion, id: id}, nil
+	})
+}
+
+// RevokeSuccession must precede the fence with writableVersion that makes primary writable. No promotion that has begun under
+// an earlier fence can finish afterwards. fenceVersion is the highest version that a head has had before.
+// Unless isForced is set, it returns ErrReplaced if a standby may already accept writes.
+func RevokeSuccession(ctx context.Context, primary *engine.Engine, fenceVersion, writableVersion uint64, isForced bool) error {
+	return updateClaim(ctx, primary, func(stored claim) (claim, error) {
+		switch isBinding := stored.isBinding(fenceVersion); {
+		case isBinding && !isForced:
+			return stored, fmt.Errorf("%w: database %x may accept writes, so this one stays read-only", ErrReplaced, stored.id)
+		case isBinding || stored.fenceVersion < writableVersion:
+			return claim{fenceVersion: writableVersion}, nil
+		}
+		return stored, nil
+	})
 }

@@ -12,10 +12,13 @@ var standbyMutations = []Mutation{
 		{"internal/jobs/standby/standby.go", `err = r.sealPass(ctx, primary); err == nil`, `err = r.sealPass(ctx, primary); false`},
 	}},
 	{"planned-promotion-leaves-primary-writable", "admin", "TestStandbyServesWholeTransactionsBesideKilledReplicators", []Edit{
-		{"admin/standby.go", `options.Primary, true)`, `options.Primary, false)`},
+		{"admin/standby_promotion.go", `options.Primary, true)`, `options.Primary, false)`},
 	}},
 	{"second-standby-is-promoted", "admin", "TestPrimaryHasOneSuccessor", []Edit{
-		{"internal/jobs/standby/successor.go", `stored[0].fenceVersion >= fenceVersion {`, `stored[0].fenceVersion > fenceVersion {`},
+		{"internal/jobs/standby/successor.go", `stored.fenceVersion < fenceVersion:`, `stored.fenceVersion < fenceVersion || stored.id != id:`},
+	}},
+	{"primary-is-released-beside-paused-promotion", "admin", "TestPausedPromotionAndReturnToPrimaryLeaveOneWriter", []Edit{
+		{"internal/jobs/standby/successor.go", `case isBinding && !isForced:`, `case false:`},
 	}},
 	{"standby-publishes-history-with-gap", "admin", "TestStandbyShowsNoVersionBeforeMissingOne", []Edit{
 		{"internal/jobs/standby/purges.go", `if floor.Timestamp > checkpoint.Timestamp {`, `if floor.Timestamp < checkpoint.Timestamp {`},
