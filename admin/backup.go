@@ -119,9 +119,9 @@ func (j *backupJob) runPasses(ctx context.Context) error {
 	return repeatPass(ctx, j.engine, 0, func() (bool, error) {
 		startTask := j.getStartTask(passIndex)
 		// Version 0.4 compatibility: until finalization, the start has all erased keys.
-		hasPages := !j.isPrivateCopy && j.engine.GetReader().Partitions.Directory.Format.RequireCurrentFormat(ctx) == nil
+		hasPages := !j.isPrivateCopy && j.engine.GetReader().Partitions.Directory.Format.RequireFormat(ctx, codec.Format3) == nil
 		if hasPages {
-			startTask.ResultVersion = codec.FormatVersion
+			startTask.ResultVersion = codec.Format3
 		}
 		start, err := startTask.agreeOnResult(ctx, func(ctx context.Context) (passStart, error) {
 			start, err := j.startPass(ctx, passIndex)

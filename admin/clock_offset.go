@@ -9,6 +9,7 @@ import (
 	"github.com/nuvola-fleet/ledger"
 	"github.com/nuvola-fleet/ledger/internal/clock"
 	"github.com/nuvola-fleet/ledger/internal/engine"
+	"github.com/nuvola-fleet/ledger/internal/format/codec"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
 	"github.com/nuvola-fleet/ledger/internal/partition"
@@ -40,7 +41,7 @@ func SetMaxClockOffset(ctx context.Context, db *ledger.DB, maxOffset time.Durati
 			return err
 		}
 		// Version 0.4 compatibility: its instances would not wait.
-		if err := e.GetReader().Partitions.Directory.Format.RequireCurrentFormat(ctx); err != nil {
+		if err := e.GetReader().Partitions.Directory.Format.RequireFormat(ctx, codec.Format3); err != nil {
 			return err
 		}
 		latest, _, err := scanClockOffsets(ctx, e)

@@ -7,6 +7,7 @@ import (
 
 	"github.com/nuvola-fleet/ledger"
 	"github.com/nuvola-fleet/ledger/internal/engine"
+	"github.com/nuvola-fleet/ledger/internal/format/codec"
 	"github.com/nuvola-fleet/ledger/internal/jobs/standby"
 	"github.com/nuvola-fleet/ledger/internal/partition/directory"
 	"github.com/nuvola-fleet/ledger/internal/storeio"
@@ -77,7 +78,7 @@ func ReplicateDatabase(ctx context.Context, store objectstore.Store, primary *le
 		if dir.Standby != nil {
 			return fmt.Errorf("%w: the primary is a standby itself", ledger.ErrInvalidArgument)
 		}
-		if err := dir.Format.RequireCurrentFormat(ctx); err != nil {
+		if err := dir.Format.RequireFormat(ctx, codec.Format3); err != nil {
 			return err
 		}
 		err := storeio.UseClient(ctx, store, options.DatabaseOptions, func(client *storeio.Client) error { return seedStandby(ctx, store, client, source, options) })

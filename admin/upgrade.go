@@ -27,7 +27,7 @@ func GetFormatStatus(ctx context.Context, db *ledger.DB) (FormatStatus, error) {
 	e := engine.UnwrapHandle(db)
 	format := e.GetResolver().Partitions.Directory.Format
 	err := e.RunOperation(ctx, "get_format_status", format.ReloadMarker)
-	stage := format.GetStage()
+	stage := format.GetUpgrade().Stage
 	return FormatStatus{format.GetVersion(), codec.FormatVersion, stage > directory.StagePending && stage < directory.StageComplete}, err
 }
 

@@ -15,6 +15,7 @@ import (
 	"github.com/nuvola-fleet/ledger"
 	"github.com/nuvola-fleet/ledger/internal/base/atomicmax"
 	"github.com/nuvola-fleet/ledger/internal/engine"
+	"github.com/nuvola-fleet/ledger/internal/format/codec"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
 	"github.com/nuvola-fleet/ledger/internal/read"
@@ -131,9 +132,9 @@ func UpdateCatalog(ctx context.Context, e *engine.Engine, edit func(*Catalog) (b
 	return c, nil
 }
 
-// RequireCurrentFormat returns ledger.ErrUpgradePending for as long as version 0.4 can use the database.
-func RequireCurrentFormat(ctx context.Context, e *engine.Engine) error {
-	return e.GetResolver().Partitions.Directory.Format.RequireCurrentFormat(ctx)
+// RequireFormat returns ledger.ErrUpgradePending for as long as a release without the storage format version can use the database.
+func RequireFormat(ctx context.Context, e *engine.Engine, version int) error {
+	return e.GetResolver().Partitions.Directory.Format.RequireFormat(ctx, version)
 }
 
 // RegisterTable returns a catalog that has d. Every write needs such a catalog,
@@ -149,7 +150,7 @@ func RegisterTable(ctx context.Context, e *engine.Engine, d *TableDeclaration) (
 	}
 	var formatErr error
 	if slices.ContainsFunc(d.GetIndexes(), func(index *IndexDeclaration) bool { return index.Aggregate != nil }) {
-		if formatErr = RequireCurrentFormat(ctx, e); formatErr != nil && !errors.Is(formatErr, ledger.ErrUpgradePending) {
+		if formatErr = RequireFormat(ctx, e, codec.Format3); formatErr != nil && !errors.Is(formatErr, ledger.ErrUpgradePending) {
 			return nil, formatErr
 		}
 	}

@@ -30,6 +30,8 @@ type Pending struct {
 	IsUnattended bool
 	// IsForwarded marks a request that this instance has accepted as the head's owner.
 	IsForwarded bool
+	// IsDirect marks a request that only a PUT of this instance may carry.
+	IsDirect bool
 	// MinRevision is a revision that the submitter has seen. No earlier one settles the request.
 	MinRevision uint64
 	// Extent, if set, accepts a partial view as Result.View.

@@ -6,6 +6,7 @@ import (
 
 	"github.com/nuvola-fleet/ledger"
 	"github.com/nuvola-fleet/ledger/internal/catalog"
+	"github.com/nuvola-fleet/ledger/internal/format/codec"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/format/recordvalue"
 	"github.com/nuvola-fleet/ledger/internal/format/tree"
@@ -150,7 +151,7 @@ func (s *RunState) requireReadableValue(change *recordChange) error {
 	if !recordvalue.HasEnvelope(change.final.Value) {
 		return nil
 	}
-	if err := catalog.RequireCurrentFormat(s.Context, s.Engine); err != nil {
+	if err := catalog.RequireFormat(s.Context, s.Engine, codec.Format3); err != nil {
 		return fmt.Errorf("store a schema version in table %q: %w", change.table.Name, err)
 	}
 	return nil

@@ -9,6 +9,7 @@ import (
 
 	"github.com/nuvola-fleet/ledger/internal/base/failure"
 	"github.com/nuvola-fleet/ledger/internal/engine"
+	"github.com/nuvola-fleet/ledger/internal/format/codec"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
 	"github.com/nuvola-fleet/ledger/internal/read"
@@ -43,7 +44,7 @@ func readOverlappingJobs(run *engine.Run, prefix string, scope keyrange.Set) (ov
 // ReadRevertibleJobs returns the unfinished imports and restores that overlap scope.
 func ReadRevertibleJobs(run *engine.Run, scope keyrange.Set) ([]*Job, error) {
 	// No job precedes the finalization, whose fence refuses the run.
-	if len(scope) == 0 || run.Engine.GetResolver().Partitions.Directory.Format.IsUpgradePending() {
+	if len(scope) == 0 || !run.Engine.GetResolver().Partitions.Directory.Format.HasFormat(codec.Format3) {
 		return nil, nil
 	}
 	return readOverlappingJobs(run, importDefinitionPrefix, scope)

@@ -10,6 +10,7 @@ import (
 
 	"github.com/nuvola-fleet/ledger/internal/base/failure"
 	"github.com/nuvola-fleet/ledger/internal/engine"
+	"github.com/nuvola-fleet/ledger/internal/format/codec"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
 )
 
@@ -68,7 +69,8 @@ func (r Request) StartJob(ctx context.Context, e *engine.Engine) (*Job, error) {
 	if err := CheckID(r.ID); err != nil {
 		return nil, err
 	}
-	if err := e.RunStep(ctx, stepName, e.GetResolver().Partitions.Directory.Format.RequireCurrentFormat); err != nil {
+	format := e.GetResolver().Partitions.Directory.Format
+	if err := e.RunStep(ctx, stepName, func(ctx context.Context) error { return format.RequireFormat(ctx, codec.Format3) }); err != nil {
 		return nil, err
 	}
 	for {

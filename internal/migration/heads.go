@@ -3,25 +3,45 @@ package migration
 import (
 	"context"
 	"strings"
+	"time"
 
 	"github.com/nuvola-fleet/ledger/internal/base/background"
-	"github.com/nuvola-fleet/ledger/internal/format/codec"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
 	"github.com/nuvola-fleet/ledger/internal/partition"
 	"github.com/nuvola-fleet/ledger/internal/partition/sweep"
+	"github.com/nuvola-fleet/ledger/internal/policy"
 	"github.com/nuvola-fleet/ledger/internal/txn"
 )
+
+// routeTimeout is how long the upgrade of a head stays on one route.
+const routeTimeout = policy.Timeout(2 * time.Second)
 
 // rewriteHeads upgrades the owner of every key. The routing follows split links, creates the heads of unfinished splits,
 // and has frozen heads absorbed. One pass suffices: a split or merge of an upgraded head yields only upgraded heads.
 func (u *upgrade) rewriteHeads(ctx context.Context) error {
-	return u.submitToAllHeads(ctx, head.Request{Kind: head.KindUpgradeFormat, Edit: &head.Edit{}})
+	return u.visitAllHeads(ctx, u.upgradeHead)
+}
+
+// upgradeHead tries the usual route and a PUT of this instance in turn. An owner or combiner of an earlier release
+// ignores the request or reports it as done, whereas a slow instance may never win a race with a busy one of this release.
+func (u *upgrade) upgradeHead(ctx context.Context, view *partition.View, key string) (*partition.View, error) {
+	routes := []func(context.Context, *partition.View, *head.Request) (partition.Result, error){u.partitions.SubmitRequest, u.partitions.SubmitRequestDirectly}
+	for attempt := 0; ; attempt++ {
+		request := head.NewUpgrade(u.target, head.HistoryFloor{})
+		request.RoutingKey = key
+		routeContext, cancel := context.WithTimeout(ctx, u.partitions.Store.GetDelay(routeTimeout))
+		result, err := routes[attempt%len(routes)](routeContext, view, &request)
+		hasTimedOut := routeContext.Err() != nil && ctx.Err() == nil
+		if cancel(); err == nil && result.View.HasFormat(u.target) || err != nil && !hasTimedOut {
+			return result.View, err
+		}
+	}
 }
 
 // raiseFormatFence makes each instance notice the upgrade before its next commit.
 func (u *upgrade) raiseFormatFence(ctx context.Context) error {
-	return u.submitToAllHeads(ctx, head.Request{Kind: head.KindRaiseFence, Fences: []head.Fence{txn.FormatFence}})
+	return u.submitToAllHeads(ctx, head.Request{Kind: head.KindRaiseFence, Fences: []head.Fence{txn.GetFormatFence(u.target)}})
 }
 
 func (u *upgrade) submitToAllHeads(ctx context.Context, template head.Request) error {
@@ -49,7 +69,7 @@ func (u *upgrade) visitAllHeads(ctx context.Context, visit func(ctx context.Cont
 func (u *upgrade) rewriteMergedHeads(ctx context.Context) error {
 	includeAll := func(string) bool { return true }
 	return sweep.NewSweeper(u.partitions, sweep.InstanceCheckCount).VisitStoredHeads(ctx, includeAll, func(ctx context.Context, stored *head.Head) error {
-		if stored.HasCurrentFormat() {
+		if stored.HasFormat(u.target) {
 			return nil
 		}
 		start := strings.Clone(stored.Keys.Start)
@@ -57,18 +77,18 @@ func (u *upgrade) rewriteMergedHeads(ctx context.Context) error {
 			if _, err := u.partitions.Maintenance.RetireHead(ctx, start); err != nil {
 				return err
 			}
-			return u.convertObject(ctx, u.partitions.GetHeadName(start), upgradeForwardingRecord)
+			return u.convertObject(ctx, u.partitions.GetHeadName(start), u.upgradeForwardingRecord)
 		})
 	})
 }
 
-func upgradeForwardingRecord(body []byte) ([]byte, error) {
+func (u *upgrade) upgradeForwardingRecord(body []byte) ([]byte, error) {
 	record, err := head.DecodeAnyHead(body)
-	if err != nil || record.HasCurrentFormat() {
+	if err != nil || record.HasFormat(u.target) {
 		return body, err
 	}
 	next := record.MakeNextRevision()
-	next.FormatVersion = codec.FormatVersion
+	next.FormatVersion = u.target
 	return head.EncodeHead(next), nil
 }
 

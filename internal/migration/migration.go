@@ -10,29 +10,33 @@ import (
 	"fmt"
 
 	"github.com/nuvola-fleet/ledger/internal/engine"
+	"github.com/nuvola-fleet/ledger/internal/format/codec"
 	"github.com/nuvola-fleet/ledger/internal/partition"
 	"github.com/nuvola-fleet/ledger/internal/partition/directory"
 )
 
 // step is one migration.
 type step struct {
-	// version is the format that introduced the step. A database of that format or a later one skips it.
+	// version is the format that introduced the step, or everyFormat. Only an upgrade that passes that format runs it.
 	version     int
 	stage       directory.Stage
 	description string
 	run         func(*upgrade, context.Context) error
 }
 
+// everyFormat is the version of the steps that each upgrade runs.
+const everyFormat = 0
+
 // steps is ordered by stage.
 var steps = []step{
 	{2, directory.StagePending, "revoke the exports of format 1", (*upgrade).revokeExports},
-	{3, directory.StageMigrating, "rewrite the registry", (*upgrade).rewriteRegistry},
-	{3, directory.StageMigrating, "rewrite the roster", (*upgrade).rewriteRoster},
-	{3, directory.StageMigrating, "rewrite the heads", (*upgrade).rewriteHeads},
-	{3, directory.StageMigrating, "rewrite the merged heads", (*upgrade).rewriteMergedHeads},
-	{3, directory.StageMigrating, "resolve the earlier intents", (*upgrade).resolveEarlierIntents},
-	{3, directory.StageMigrating, "add the floor of a restore by version 0.1", (*upgrade).addRestoreFloor},
-	{3, directory.StageActivating, "raise the format fence", (*upgrade).raiseFormatFence},
+	{everyFormat, directory.StageMigrating, "rewrite the registry", (*upgrade).rewriteRegistry},
+	{everyFormat, directory.StageMigrating, "rewrite the roster", (*upgrade).rewriteRoster},
+	{everyFormat, directory.StageMigrating, "rewrite the heads", (*upgrade).rewriteHeads},
+	{everyFormat, directory.StageMigrating, "rewrite the merged heads", (*upgrade).rewriteMergedHeads},
+	{everyFormat, directory.StageMigrating, "resolve the earlier intents", (*upgrade).resolveEarlierIntents},
+	{codec.Format3, directory.StageMigrating, "add the floor of a restore by version 0.1", (*upgrade).addRestoreFloor},
+	{everyFormat, directory.StageActivating, "raise the format fence", (*upgrade).raiseFormatFence},
 }
 
 // upgrade is one call of FinalizeUpgrade.
@@ -40,6 +44,8 @@ type upgrade struct {
 	engine     *engine.Engine
 	partitions *partition.Manager
 	format     *directory.Format
+	// target is the format that the running steps produce.
+	target int
 }
 
 // FinalizeUpgrade runs the steps that the database of e still needs. It cannot be undone.
@@ -49,25 +55,37 @@ func FinalizeUpgrade(ctx context.Context, e *engine.Engine) error {
 	if err := u.runStep(ctx, u.format.ReloadMarker); err != nil {
 		return err
 	}
+	// An upgrade that an earlier release has begun ends first, so that the active format never decreases.
+	for u.format.GetVersion() < codec.FormatVersion {
+		if err := u.runUpgrade(ctx, u.format.GetUpgrade().Target); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (u *upgrade) runUpgrade(ctx context.Context, target int) error {
+	u.target = target
 	for _, next := range steps {
-		if u.format.GetVersion() >= next.version || u.format.GetStage() > next.stage {
+		progress := directory.Upgrade{Target: target, Stage: next.stage}
+		if next.version != everyFormat && (next.version <= u.format.GetVersion() || next.version > target) || progress.IsBefore(u.format.GetUpgrade()) {
 			continue
 		}
-		if err := u.advanceStage(ctx, next.stage); err != nil {
+		if err := u.advanceStage(ctx, progress); err != nil {
 			return err
 		}
 		if err := next.run(u, ctx); err != nil {
 			return fmt.Errorf("%s: %w", next.description, err)
 		}
 	}
-	return u.advanceStage(ctx, directory.StageComplete)
+	return u.advanceStage(ctx, directory.Upgrade{Target: target, Stage: directory.StageComplete})
 }
 
-func (u *upgrade) advanceStage(ctx context.Context, stage directory.Stage) error {
-	if u.format.GetStage() >= stage {
+func (u *upgrade) advanceStage(ctx context.Context, progress directory.Upgrade) error {
+	if !u.format.GetUpgrade().IsBefore(progress) {
 		return nil
 	}
-	return u.runStep(ctx, func(ctx context.Context) error { return u.format.AdvanceStage(ctx, stage) })
+	return u.runStep(ctx, func(ctx context.Context) error { return u.format.AdvanceStage(ctx, progress) })
 }
 
 // runStep calls run with the instance's timeout, and again after a retryable error.

@@ -28,5 +28,5 @@ func (u *upgrade) addRestoreFloor(ctx context.Context) error {
 	if err != nil || hasHistory || lastKey == "" {
 		return err
 	}
-	return u.submitToAllHeads(ctx, head.Request{Kind: head.KindUpgradeFormat, Edit: &head.Edit{Compaction: head.Compaction{Floor: floor}}})
+	return u.submitToAllHeads(ctx, head.NewUpgrade(u.target, floor))
 }

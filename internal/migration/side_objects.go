@@ -37,7 +37,7 @@ func (u *upgrade) revokeExports(ctx context.Context) error {
 func (u *upgrade) rewriteRegistry(ctx context.Context) error {
 	name := u.partitions.Directory.Names.GetRegistryName()
 	return u.runStep(ctx, func(ctx context.Context) error {
-		if err := u.partitions.Store.CreateObject(ctx, name, registry.EncodeEmptyRegistry()); err != nil {
+		if err := u.partitions.Store.CreateObject(ctx, name, registry.EncodeEmptyRegistry(u.target)); err != nil {
 			return err
 		}
 		return u.upgradeEnvelope(ctx, codec.KindRegistry, name)
@@ -62,7 +62,7 @@ func (u *upgrade) rewriteRoster(ctx context.Context) error {
 }
 
 func (u *upgrade) upgradeEnvelope(ctx context.Context, kind codec.Kind, name string) error {
-	return u.convertObject(ctx, name, func(body []byte) ([]byte, error) { return codec.UpgradeEnvelope(kind, body) })
+	return u.convertObject(ctx, name, func(body []byte) ([]byte, error) { return codec.UpgradeEnvelope(kind, body, u.target) })
 }
 
 // convertObject replaces the object called name with the result of convert, until that returns its argument. It accepts an absent object.

@@ -31,7 +31,7 @@ type AppendBounds struct {
 // isShared is false if the caller has to compute it, because the head is not busy or no owner has answered.
 func (b *AppendBounds) RequestBound(ctx context.Context, view *View, prefix string) (bound uint64, isShared bool, err error) {
 	// Version 0.4 compatibility: it lacks the method.
-	if m := b.manager; !view.IsPartial() || !view.HasCurrentFormat() || float64(view.Load.PeakDemand) <= m.Settings.TargetDemand || m.Peers.Mesh.IsIsolated() {
+	if m := b.manager; !view.IsPartial() || !view.HasFormat(codec.Format3) || float64(view.Load.PeakDemand) <= m.Settings.TargetDemand || m.Peers.Mesh.IsIsolated() {
 		return 0, false, nil
 	}
 	var e codec.Encoder

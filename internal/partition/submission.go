@@ -26,7 +26,7 @@ type Submission struct {
 	freshness                       Freshness
 	pending                         *delivery.Pending
 	start                           string // That of the head whose queue has pending.
-	mayApply, isContended           bool
+	mayApply, isContended, isDirect bool
 	isLatencyCritical, isDeferrable bool
 	wasLongLived, hasFlushed        bool
 	extent                          *head.Extent
@@ -93,7 +93,7 @@ func (s *Submission) SendRequestAfter(view *View, predecessors ...*Submission) {
 
 func (s *Submission) preparePending(view *View) *delivery.Pending {
 	s.pending = delivery.NewPending(s.request)
-	s.start, s.pending.IsContended = view.Keys.Start, s.isContended
+	s.start, s.pending.IsContended, s.pending.IsDirect = view.Keys.Start, s.isContended, s.isDirect
 	if s.mayApply {
 		s.pending.AddCopy()
 	}
@@ -179,6 +179,13 @@ func (s *Submission) MayReplaceRequest(result Result) bool {
 // for its outcome. If view is a partial view, the result's view may be one with all intents.
 func (m *Manager) SubmitRequest(ctx context.Context, view *View, request *head.Request) (Result, error) {
 	return m.submitRequest(ctx, view, request, false)
+}
+
+// SubmitRequestDirectly is SubmitRequest that races the head's owner or combiner, whose release may not know the request.
+func (m *Manager) SubmitRequestDirectly(ctx context.Context, view *View, request *head.Request) (Result, error) {
+	submission := m.NewSubmission(request, Freshness{})
+	submission.isDirect, submission.isLatencyCritical = true, true
+	return submission.sendAndWait(ctx, view)
 }
 
 // SubmitRequestForOutcome is SubmitRequest whose reply has only the intents of the routing key. Those of other keys may have megabytes.

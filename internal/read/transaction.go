@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/nuvola-fleet/ledger/internal/base/telemetry"
+	"github.com/nuvola-fleet/ledger/internal/format/codec"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/format/tree"
 	"github.com/nuvola-fleet/ledger/internal/partition"
@@ -56,7 +57,7 @@ func (r Reader) getFreshness(options Options) partition.Freshness {
 	}
 	freshness := cmp.Or(options.Freshness, r.Partitions.RequireFresh())
 	// Version 0.4 compatibility: its members cannot decode a query that accepts a lease.
-	freshness.AcceptsLease = options.AcceptsLease && r.Settings.ReadLeaseDuration != 0 && !r.isStandby() && !r.Partitions.Directory.Format.IsUpgradePending()
+	freshness.AcceptsLease = options.AcceptsLease && r.Settings.ReadLeaseDuration != 0 && !r.isStandby() && r.Partitions.Directory.Format.HasFormat(codec.Format3)
 	return freshness
 }
 

@@ -19,7 +19,9 @@ type state struct {
 }
 
 // EncodeEmptyRegistry returns an object of the current format that is equivalent to an absent one.
-func EncodeEmptyRegistry() []byte { return (&state{formatVersion: codec.FormatVersion}).sealState() }
+func EncodeEmptyRegistry(formatVersion int) []byte {
+	return (&state{formatVersion: formatVersion}).sealState()
+}
 
 func (s *state) sealState() []byte {
 	return codec.Envelope{Kind: codec.KindRegistry, Version: s.formatVersion}.SealPayload(s.encodeState())

@@ -11,6 +11,7 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/base/failure"
 	"github.com/nuvola-fleet/ledger/internal/base/telemetry"
 	"github.com/nuvola-fleet/ledger/internal/delivery/turn"
+	"github.com/nuvola-fleet/ledger/internal/format/codec"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
 	"github.com/nuvola-fleet/ledger/internal/format/tree"
@@ -184,7 +185,7 @@ func (a *attempt) announceWrites(ctx context.Context, all items) error {
 	}
 	hasOtherHead := slices.ContainsFunc(all.getRanges(), func(keys keyrange.Range) bool { return !t.View.Keys.ContainsRange(keys) })
 	isPredictedUpload := func(write head.Write) bool {
-		return len(write.Value) > head.MaxSmallPredictionSize && len(write.Value) <= head.MaxPredictionSize && t.includesKey(write.Key) && t.View.HasCurrentFormat()
+		return len(write.Value) > head.MaxSmallPredictionSize && len(write.Value) <= head.MaxPredictionSize && t.includesKey(write.Key) && t.View.HasFormat(codec.Format3)
 	}
 	if !hasOtherHead && !slices.ContainsFunc(all.writes, isPredictedUpload) && (!a.partitions.Planner.ShouldSearchAhead(t.View, true) || len(selectAbsenceChecks(all.writes)) == 0 || !t.IsFromOwner) {
 		return nil

@@ -28,7 +28,9 @@ type Address struct {
 }
 
 // GetRequestAddress returns the slots that take the requests for h.
-func GetRequestAddress(h *head.Contents) Address { return Address{h.Keys.Start, !h.HasCurrentFormat()} }
+func GetRequestAddress(h *head.Contents) Address {
+	return Address{h.Keys.Start, !h.HasFormat(codec.Format3)}
+}
 
 // getSlotName gives each slot a directory. Stores place a directory on one server, and a few whole mailboxes would overload that.
 func (s *Service) getSlotName(address Address, index uint64) string {

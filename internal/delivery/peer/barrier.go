@@ -69,7 +69,7 @@ func (o *Owner) encodeBarrierView(ctx context.Context, e *codec.Encoder, view *d
 		return o.encoder.encodeView(ctx, e, view, extent)
 	}
 	// Version 0.4 compatibility: it cannot read the list of keys.
-	if extent.LargeIntentKeys = &keys; len(keys) < 2 || !view.HasCurrentFormat() || isViewTooLarge(view.Contents, extent) {
+	if extent.LargeIntentKeys = &keys; len(keys) < 2 || !view.HasFormat(codec.Format3) || isViewTooLarge(view.Contents, extent) {
 		return nil
 	}
 	err := o.encoder.encodeView(ctx, e, view, extent)

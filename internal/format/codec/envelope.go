@@ -50,7 +50,9 @@ const (
 
 const (
 	// FormatVersion is the storage format of a new database, and the highest envelope version that this release reads.
-	FormatVersion = 3
+	FormatVersion = Format4
+	// Format3 is that of version 0.5, and Format4 that of version 0.6.
+	Format3, Format4 = 3, 4
 	// BaseVersion is the lowest envelope version that this release writes. An object has it unless
 	// its payload needs a later format, or the releases that lack that format must refuse it.
 	BaseVersion = 2
@@ -152,11 +154,11 @@ func DecodeObject(name string, kind Kind, body []byte, decode func(*Decoder)) er
 	return nil
 }
 
-// UpgradeEnvelope returns body with FormatVersion, for a kind whose payload is the same in BaseVersion.
-func UpgradeEnvelope(kind Kind, body []byte) ([]byte, error) {
+// UpgradeEnvelope returns body with at least version, for a kind whose payload is the same in BaseVersion.
+func UpgradeEnvelope(kind Kind, body []byte, version int) ([]byte, error) {
 	d, err := OpenEnvelope(kind, body)
-	if err != nil || d.GetVersion() == FormatVersion {
+	if err != nil || d.GetVersion() >= version {
 		return body, err
 	}
-	return Envelope{Kind: kind, Version: FormatVersion}.SealPayload([]byte(d.rest)), nil
+	return Envelope{Kind: kind, Version: version}.SealPayload([]byte(d.rest)), nil
 }

@@ -84,7 +84,7 @@ func (h *Head) isSatisfied(r *Request) bool {
 	case KindForget:
 		return h.LowWatermark > r.BaseRevision
 	case KindUpgradeFormat:
-		return h.HasCurrentFormat() && h.hasFloor(r.Edit.Compaction.Floor)
+		return h.HasFormat(r.getTargetFormat()) && h.hasFloor(r.Edit.Compaction.Floor)
 	default:
 		return !h.needsCleanUp(r.Edit)
 	}
@@ -135,7 +135,7 @@ func (h *Head) ApplyRequest(ctx context.Context, r *Request, environment *Enviro
 	case KindForget:
 		h.forgetRequests(r, environment.WallTime)
 	case KindUpgradeFormat:
-		h.applyUpgrade(r.Edit.Compaction.Floor, environment.WallTime)
+		h.applyUpgrade(r, environment.WallTime)
 	case KindEraseStarts:
 		h.EraseStarts(r.Edit.ErasedStarts, environment.WallTime)
 	case KindCopy:

@@ -96,8 +96,8 @@ func (h *Head) absorbNeighbor(upper *Head, wallTime uint64) {
 	}
 	h.Statuses = append(h.Statuses, upper.Statuses...)
 	h.endAttemptsBelow(max(h.LowWatermark, upper.LowWatermark), wallTime) // An older hold would lower the reclaim horizon of the other head's keys.
-	if h.HasCurrentFormat() != upper.HasCurrentFormat() {
-		h.upgradeFormat(wallTime)
+	if h.FormatVersion != upper.FormatVersion {
+		h.upgradeFormat(max(h.FormatVersion, upper.FormatVersion), wallTime)
 	}
 }
 

@@ -255,7 +255,7 @@ func (h *Head) putRemovals(e *codec.Encoder) {
 	codec.PutList(e, h.Purges, PutPurge)
 	e.PutUint(h.MaxPurgedTimestamp)
 	e.PutUint(h.MaxExpiredTimestamp)
-	if h.HasCurrentFormat() {
+	if h.HasFormat(codec.Format3) {
 		h.putReplication(e)
 	}
 }
@@ -263,7 +263,7 @@ func (h *Head) putRemovals(e *codec.Encoder) {
 func (h *Head) getRemovals(d *codec.Decoder) {
 	h.HistoryFloors, h.RangeDeletions, h.Purges = codec.GetList(d, getHistoryFloor), codec.GetList(d, getRangeDeletion), codec.GetList(d, GetPurge)
 	h.MaxPurgedTimestamp, h.MaxExpiredTimestamp = d.GetUint(), d.GetUint()
-	if h.HasCurrentFormat() {
+	if h.HasFormat(codec.Format3) {
 		h.getReplication(d)
 	}
 }

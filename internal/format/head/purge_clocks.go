@@ -40,7 +40,7 @@ func (clocks PurgeClocks) SelectSince(clock uint64) PurgeClocks {
 }
 
 func (h *Head) recordPurgeClock(id uint64) {
-	if h.HasCurrentFormat() {
+	if h.HasFormat(codec.Format3) {
 		h.PurgeClocks = h.PurgeClocks.addClocks(PurgeClock{id, h.Clock})
 	}
 }

@@ -33,7 +33,7 @@ func putReadLease(e *codec.Encoder, lease ReadLease) {
 
 func (h *Head) getReadLease(d *codec.Decoder) {
 	h.Lease = ReadLease{d.GetUint(), d.GetUint(), time.Duration(d.GetInt()), d.GetBool()}
-	if !h.HasCurrentFormat() || h.Lease.ID == 0 || h.Lease.Duration <= 0 || h.Lease.Duration > config.MaxReadLeaseDuration {
+	if !h.HasFormat(codec.Format3) || h.Lease.ID == 0 || h.Lease.Duration <= 0 || h.Lease.Duration > config.MaxReadLeaseDuration {
 		d.RecordError("invalid read lease")
 	}
 }

@@ -43,7 +43,7 @@ const (
 	// KindSetCoarse and KindSetFine select the Shape of a head that has no owner.
 	KindSetCoarse
 	KindSetFine
-	// KindUpgradeFormat gives the head codec.FormatVersion, and ends all requests and attempts that precede that.
+	// KindUpgradeFormat gives the head the storage format in its MinTimestamp, and ends all requests and attempts that precede that.
 	// It also adds the floor of its Edit.Compaction.
 	KindUpgradeFormat
 	// KindEraseStarts removes the start keys of retired heads. It needs format 3.

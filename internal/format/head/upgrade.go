@@ -6,13 +6,23 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/format/codec"
 )
 
-// HasCurrentFormat reports whether h has codec.FormatVersion. No earlier release can read or write such a head.
-func (h *Contents) HasCurrentFormat() bool { return h.FormatVersion == codec.FormatVersion }
+// HasFormat reports whether h has at least the storage format version. No release without that can read or write such a head.
+func (h *Contents) HasFormat(version int) bool { return h.FormatVersion >= version }
 
-// upgradeFormat gives h codec.FormatVersion. An earlier release cannot read this revision or a later one, so the
+// NewUpgrade returns a KindUpgradeFormat without a routing key. floor may be zero.
+func NewUpgrade(version int, floor HistoryFloor) Request {
+	return Request{Kind: KindUpgradeFormat, MinTimestamp: uint64(version), Edit: &Edit{Compaction: Compaction{Floor: floor}}}
+}
+
+// getTargetFormat returns the version of a KindUpgradeFormat. Version 0.5 sends 0.
+func (r *Request) getTargetFormat() int {
+	return int(min(max(r.MinTimestamp, codec.Format3), codec.FormatVersion))
+}
+
+// upgradeFormat gives h the format version. An earlier release cannot read this revision or a later one, so the
 // watermark refuses its requests, even if a current instance receives them as a peer or from an outbox, inbox or mailbox.
-func (h *Head) upgradeFormat(wallTime uint64) {
-	h.FormatVersion = codec.FormatVersion
+func (h *Head) upgradeFormat(version int, wallTime uint64) {
+	h.FormatVersion = version
 	h.Load.releaseClaim()
 	h.endAttemptsBelow(h.Revision, wallTime)
 }
@@ -25,12 +35,12 @@ func (h *Head) endAttemptsBelow(watermark, wallTime uint64) {
 }
 
 // applyUpgrade applies a KindUpgradeFormat.
-func (h *Head) applyUpgrade(floor HistoryFloor, wallTime uint64) {
-	if !h.hasFloor(floor) {
+func (h *Head) applyUpgrade(r *Request, wallTime uint64) {
+	if floor := r.Edit.Compaction.Floor; !h.hasFloor(floor) {
 		h.RaiseHistoryFloors(HistoryFloors{floor})
 	}
-	if !h.HasCurrentFormat() {
-		h.upgradeFormat(wallTime)
+	if version := r.getTargetFormat(); !h.HasFormat(version) {
+		h.upgradeFormat(version, wallTime)
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/nuvola-fleet/ledger/internal/base/background"
+	"github.com/nuvola-fleet/ledger/internal/format/codec"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
 	"github.com/nuvola-fleet/ledger/internal/format/tree"
@@ -16,7 +17,7 @@ import (
 // eraseStartKeys follows purges. It merges the partitions whose start keys are derived from destroyed keys, and erases those start keys.
 func (r Remover) eraseStartKeys(ctx context.Context, purges []head.Purge) error {
 	purges = slices.DeleteFunc(slices.Clone(purges), func(purge head.Purge) bool { return purge.Removal != head.RemovalErased })
-	if len(purges) == 0 || r.partitions.Directory.Format.IsUpgradePending() { // Version 0.4 compatibility: it cannot read a retired head.
+	if len(purges) == 0 || !r.partitions.Directory.Format.HasFormat(codec.Format3) { // Version 0.4 compatibility: it cannot read a retired head.
 		return nil
 	}
 	sweeper := sweep.NewSweeper(r.partitions, maxSweptObjectCount)

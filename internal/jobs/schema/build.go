@@ -7,6 +7,7 @@ import (
 
 	"github.com/nuvola-fleet/ledger/internal/catalog"
 	"github.com/nuvola-fleet/ledger/internal/engine"
+	"github.com/nuvola-fleet/ledger/internal/format/codec"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
 	"github.com/nuvola-fleet/ledger/internal/format/tree"
@@ -20,7 +21,7 @@ import (
 // would leave them behind.
 func BuildIndex(ctx context.Context, e *engine.Engine, d *catalog.IndexDeclaration, options tabletype.BuildOptions) error {
 	if d.Aggregate != nil {
-		if err := catalog.RequireCurrentFormat(ctx, e); err != nil {
+		if err := catalog.RequireFormat(ctx, e, codec.Format3); err != nil {
 			return fmt.Errorf("build %v: %w", d, err)
 		}
 	}

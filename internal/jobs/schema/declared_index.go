@@ -8,6 +8,7 @@ import (
 	"github.com/nuvola-fleet/ledger"
 	"github.com/nuvola-fleet/ledger/internal/catalog"
 	"github.com/nuvola-fleet/ledger/internal/engine"
+	"github.com/nuvola-fleet/ledger/internal/format/codec"
 	"github.com/nuvola-fleet/ledger/table/tabletype"
 )
 
@@ -57,7 +58,7 @@ func findDefinition(table *catalog.StoredTable, name string) (definition string)
 // Invariant: from the fence on, only writers with those fields store records, for as long as the catalog has the same
 // IndexConversion. The verification of one snapshot in that interval therefore holds at its end.
 func ConvertIndex(ctx context.Context, e *engine.Engine, d *catalog.IndexDeclaration, options tabletype.BuildOptions) error {
-	if err := catalog.RequireCurrentFormat(ctx, e); err != nil {
+	if err := catalog.RequireFormat(ctx, e, codec.Format3); err != nil {
 		return fmt.Errorf("%v is ready, and is not converted yet: %w", d, err)
 	}
 	definition := d.GetDefinition()

@@ -42,7 +42,7 @@ func getBlock(d *codec.Decoder) block { return codec.GetList(d, head.GetRequest)
 func sealPayload(put func(*codec.Encoder)) []byte {
 	var e codec.Encoder
 	put(&e)
-	return codec.Envelope{Kind: codec.KindStandby, Version: codec.FormatVersion, IsTransient: true}.SealPayload(e.Bytes)
+	return codec.Envelope{Kind: codec.KindStandby, Version: codec.Format3, IsTransient: true}.SealPayload(e.Bytes)
 }
 
 func (p stagedPass) encodePass() []byte {

@@ -15,13 +15,13 @@ var storeMutations = []Mutation{
 		{"internal/migration/private_copy.go", `currentID != stateID`, `currentID != currentID`},
 	}},
 	{"write-finalizes-upgrade", scenarios, "TestIdleLegacyDatabaseKeepsItsFormatUntilUpgradeIsFinal", []Edit{
-		{"internal/partition/directory/upgrade.go", `return errReadOnlyFormat`, `return f.AdvanceStage(ctx, StageMigrating)`},
+		{"internal/partition/directory/upgrade.go", `return errReadOnlyFormat`, `return f.AdvanceStage(ctx, Upgrade{codec.FormatVersion, StageMigrating})`},
 	}},
 	{"upgrade-keeps-watermark", scenarios, "TestFinalizationRefusesRequestsFromFormat2Views", []Edit{
 		{"internal/format/head/upgrade.go", `h.endAttemptsBelow(h.Revision, wallTime)`, ``},
 	}},
 	{"merge-ignores-formats", scenarios, "TestMergeOfDifferentFormatsRefusesRequestsFromFormat2Views", []Edit{
-		{"internal/format/head/merge.go", `h.upgradeFormat(wallTime)`, `h.FormatVersion = 3`},
+		{"internal/format/head/merge.go", `h.upgradeFormat(max(h.FormatVersion, upper.FormatVersion), wallTime)`, `h.FormatVersion = max(h.FormatVersion, upper.FormatVersion)`},
 	}},
 	{"closure-ignores-upgrade", scenarios, "TestClosureThatSawPendingUpgradeDoesNotCommitAfterFinalization", []Edit{
 		{"internal/txn/run.go", `c.declareFormat(t)`, ``},

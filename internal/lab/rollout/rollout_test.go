@@ -25,7 +25,6 @@ import (
 )
 
 const (
-	previousRelease = "94799d98"
 	moduleRoot      = "../../.."
 	applicationPath = "./internal/lab/rollout/application"
 )
@@ -52,13 +51,13 @@ func buildApplication(t *testing.T, root string) string {
 	return path
 }
 
-// extractPreviousRelease returns a checkout of that release, with the application of this one.
-func extractPreviousRelease(t *testing.T) string {
-	if exec.CommandContext(t.Context(), "git", "cat-file", "-e", previousRelease).Run() != nil {
-		t.Skipf("the git history of this checkout lacks commit %s", previousRelease)
+// extractRelease returns a checkout of commit, with the application of this one.
+func extractRelease(t *testing.T, commit string) string {
+	if exec.CommandContext(t.Context(), "git", "cat-file", "-e", commit).Run() != nil {
+		t.Skipf("the git history of this checkout lacks commit %s", commit)
 	}
 	root := t.TempDir()
-	runCommand(t, moduleRoot, "git", "archive", "--output", filepath.Join(root, "release.tar"), previousRelease)
+	runCommand(t, moduleRoot, "git", "archive", "--output", filepath.Join(root, "release.tar"), commit)
 	runCommand(t, root, "tar", "-xf", "release.tar")
 	requireNoError(t, os.RemoveAll(filepath.Join(root, applicationPath)))
 	requireNoError(t, os.CopyFS(filepath.Join(root, applicationPath), os.DirFS("application")))
@@ -156,9 +155,15 @@ func (f *fleet) waitUntil(description string, isMet func() bool) {
 }
 
 func TestFleetRollsForwardAndBackAndFinalizes(t *testing.T) {
-	oldPath, newPath := buildApplication(t, extractPreviousRelease(t)), buildApplication(t, moduleRoot)
-	for _, mode := range []string{"peer", "store-only"} {
-		t.Run(mode, func(t *testing.T) { runRollout(t, mode, oldPath, newPath) })
+	newPath := buildApplication(t, moduleRoot)
+	for version, commit := range map[string]string{"0.4": "94799d98", "0.5": "9cee9332"} {
+		t.Run(version, func(t *testing.T) {
+			t.Parallel()
+			oldPath := buildApplication(t, extractRelease(t, commit))
+			for _, mode := range []string{"peer", "store-only"} {
+				t.Run(mode, func(t *testing.T) { runRollout(t, mode, oldPath, newPath) })
+			}
+		})
 	}
 }
 
@@ -243,7 +248,7 @@ func runRollout(t *testing.T, mode, oldPath, newPath string) {
 	f.finalizeBesideOldProcesses(operator)
 	f.waitUntil("the fleet is stable", f.isStable)
 	if output, err := exec.CommandContext(t.Context(), oldPath, f.directory, mode).CombinedOutput(); err == nil || !strings.Contains(string(output), ledger.ErrNewerFormat.Error()) {
-		t.Errorf("the start of version 0.4: err=%v output=%s, expected ErrNewerFormat", err, output)
+		t.Errorf("the start of the earlier version: err=%v output=%s, expected ErrNewerFormat", err, output)
 	}
 	for range processCount {
 		f.stopOldestProcess()

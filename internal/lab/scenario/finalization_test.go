@@ -74,7 +74,7 @@ func TestFormat2DatabaseStaysReadableByVersion04(t *testing.T) {
 		c.exportRecords(true)
 		_, err := admin.BackUpDatabase(ctx, c.operator.DB, memstore.NewStore(), admin.BackupOptions{})
 		requireNoError(c.t, err)
-		requireErrorIs(c.t, c.operator.getFormat().RequireCurrentFormat(ctx), ledger.ErrUpgradePending)
+		requireErrorIs(c.t, c.operator.getFormat().RequireFormat(ctx, codec.Format3), ledger.ErrUpgradePending)
 		for name, body := range c.readAllObjects() {
 			if len(body) > 0 {
 				requireEqual(c.t, "version of "+name, body[versionOffset], 2)
@@ -126,7 +126,7 @@ func TestFinalizationResumesAfterCrashAtEveryPut(t *testing.T) {
 			crashed := c.openInstance()
 			crashed.FailRequests(func(request scenario.Request) bool { return matchPut(request) && putCount.Add(1) > allowedCount }, objectstore.ErrRejected)
 			if isComplete = admin.FinalizeUpgrade(c.t.Context(), crashed.DB) == nil; !isComplete {
-				requireErrorIs(c.t, c.operator.getFormat().RequireCurrentFormat(c.t.Context()), ledger.ErrUpgradePending)
+				requireErrorIs(c.t, c.operator.getFormat().RequireFormat(c.t.Context(), codec.Format3), ledger.ErrUpgradePending)
 				c.operator.commitValues("c=0")
 				c.finalizeUpgrade()
 			}
@@ -164,7 +164,9 @@ func TestFinalizationRefusesRequestsFromFormat2Views(t *testing.T) {
 func TestMergeOfDifferentFormatsRefusesRequestsFromFormat2Views(t *testing.T) {
 	for upgradedKey, otherKey := range map[string]string{"a": "b", "b": "a"} {
 		runScenario(t, []string{"b"}, func(c *cluster) {
-			c.submitRequest(c.loadHead(upgradedKey), &head.Request{Kind: head.KindUpgradeFormat, RoutingKey: makeInternalKey(upgradedKey), Edit: &head.Edit{}})
+			upgrade := head.NewUpgrade(codec.FormatVersion, head.HistoryFloor{})
+			upgrade.RoutingKey = makeInternalKey(upgradedKey)
+			c.submitRequest(c.loadHead(upgradedKey), &upgrade)
 			for range 5 { // The other head gets the higher revision.
 				c.operator.commitValues(otherKey + "=0")
 			}
@@ -191,7 +193,7 @@ func TestClosureThatSawPendingUpgradeDoesNotCommitAfterFinalization(t *testing.T
 			finalizeAt("before the call")
 			writer.beforeFlip <- func() { finalizeAt("before the flip") }
 			writer.commitTransaction(func(tx *ledger.Tx) error {
-				isPending := writer.getFormat().IsUpgradePending()
+				isPending := !writer.getFormat().HasFormat(codec.Format3)
 				finalizeAt("in the closure")
 				return putValues(fmt.Sprint("a=", isPending), fmt.Sprint("b=", isPending))(tx)
 			})

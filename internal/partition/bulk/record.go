@@ -34,7 +34,7 @@ func (r Record) encodeRecord() []byte {
 		return codec.SealEnvelope(codec.KindImport, e.Bytes)
 	}
 	e.PutString(string(r.Job))
-	return codec.Envelope{Kind: codec.KindImport, Version: codec.FormatVersion}.SealPayload(e.Bytes)
+	return codec.Envelope{Kind: codec.KindImport, Version: codec.Format3}.SealPayload(e.Bytes)
 }
 
 func (r *Record) decodeRecord(object objectstore.Object) error {

@@ -23,8 +23,13 @@ type Format struct {
 // GetVersion returns the last storage format whose upgrade is complete.
 func (f *Format) GetVersion() int { return f.known.Load().version }
 
-// GetStage returns the stage of the upgrade to codec.FormatVersion.
-func (f *Format) GetStage() Stage { return f.known.Load().stage }
+// GetUpgrade returns the upgrade that has begun and is not complete, or else that to codec.FormatVersion.
+func (f *Format) GetUpgrade() Upgrade {
+	if known := f.known.Load(); known.version < known.upgrade.Target || known.version == codec.FormatVersion {
+		return known.upgrade
+	}
+	return Upgrade{codec.FormatVersion, StagePending}
+}
 
 // MayHaveLegacyValues reports whether format 1 has written the database, or an export that was imported into it.
 func (f *Format) MayHaveLegacyValues() bool { return f.known.Load().hasLegacyValues }
@@ -83,12 +88,12 @@ func (f *Format) RecordLegacyValues(ctx context.Context) error {
 	return f.updateMarker(ctx, marker{hasLegacyValues: true})
 }
 
-// AdvanceStage stores stage, unless the upgrade has reached it.
-func (f *Format) AdvanceStage(ctx context.Context, stage Stage) error {
-	if stage == StageComplete {
-		return f.updateMarker(ctx, newMarker(codec.FormatVersion))
+// AdvanceStage stores upgrade, unless the database has reached it. Its stage must follow StagePending.
+func (f *Format) AdvanceStage(ctx context.Context, upgrade Upgrade) error {
+	if upgrade.Stage == StageComplete {
+		return f.updateMarker(ctx, newMarker(upgrade.Target))
 	}
-	return f.updateMarker(ctx, marker{stage: stage})
+	return f.updateMarker(ctx, marker{upgrade: upgrade})
 }
 
 // AnnounceLegacyValues sets the flag of MayHaveLegacyValues for a database that has no marker yet.

@@ -11,7 +11,7 @@ import (
 )
 
 // A database keeps its format until an operator finalizes the upgrade, because an idle instance of an earlier release leaves
-// no trace. Until then this release writes a database of codec.BaseVersion in that format, and only reads an older one.
+// no trace. Until then this release writes a database of codec.BaseVersion or later in its own format, and only reads an older one.
 
 // errReadOnlyFormat matches objectstore.ErrRejected, because all layers already handle credentials that cannot write.
 var errReadOnlyFormat error = readOnlyFormatError{}
@@ -26,25 +26,34 @@ func (readOnlyFormatError) Unwrap() []error {
 	return []error{failure.ErrUpgradePending, objectstore.ErrRejected}
 }
 
-// IsUpgradePending reports whether an earlier release may still use the database. It sends no request, so true may be outdated.
-// A transaction whose closure gets true commits before any RequireCurrentFormat succeeds, or runs again.
-func (f *Format) IsUpgradePending() bool { return f.GetStage() < StageActivating }
+// GetActiveVersion returns the highest format that no release without it can read or commit to. It sends no request, so the result may
+// be outdated. A transaction whose closure gets it commits before any RequireFormat of a higher version succeeds, or runs again.
+func (f *Format) GetActiveVersion() int {
+	known := f.known.Load()
+	if known.upgrade.Stage >= StageActivating {
+		return known.upgrade.Target
+	}
+	return known.version
+}
 
-// RequireCurrentFormat returns ErrUpgradePending until the upgrade to codec.FormatVersion is complete. Until then it reads the marker.
-func (f *Format) RequireCurrentFormat(ctx context.Context) error {
-	if f.GetStage() == StageComplete {
+// HasFormat reports whether GetActiveVersion has reached version. Outside a closure, false may be outdated: see RequireFormat.
+func (f *Format) HasFormat(version int) bool { return f.GetActiveVersion() >= version }
+
+// RequireFormat returns ErrUpgradePending until an upgrade to at least version is complete. Until then it reads the marker.
+func (f *Format) RequireFormat(ctx context.Context, version int) error {
+	if f.GetVersion() >= version {
 		return nil
 	}
-	if err := f.ReloadMarker(ctx); err != nil || f.GetStage() == StageComplete {
+	if err := f.ReloadMarker(ctx); err != nil || f.GetVersion() >= version {
 		return err
 	}
 	return fmt.Errorf(`%w: this call needs storage format %d, and the database has format %d; when all instances run this version, run "ledger upgrade --finalize"`,
-		failure.ErrUpgradePending, codec.FormatVersion, f.GetVersion())
+		failure.ErrUpgradePending, version, f.GetVersion())
 }
 
 // IsWritable reports whether this release may write the database. It sends no request, so false may be outdated.
 func (f *Format) IsWritable() bool {
-	return f.GetVersion() >= codec.BaseVersion || f.GetStage() > StagePending
+	return f.GetVersion() >= codec.BaseVersion || f.GetUpgrade().Stage > StagePending
 }
 
 // RequireWritableFormat returns ErrUpgradePending unless this release may write the database.

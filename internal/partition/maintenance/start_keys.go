@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 
+	"github.com/nuvola-fleet/ledger/internal/format/codec"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/partition/directory"
 )
@@ -16,7 +17,7 @@ func (s *Service) SplitWithSalt(ctx context.Context, view *View, separators []st
 		var salt [head.SaltSize]byte
 		s.Settings.FillRandom(salt[:])
 		// Version 0.4 compatibility: it would split again at the separator itself.
-		if start := head.AddSalt(separator, salt); view.HasCurrentFormat() && start > previous && view.Keys.EndsAfter(start) && head.IsValidSeparator(start) {
+		if start := head.AddSalt(separator, salt); view.HasFormat(codec.Format3) && start > previous && view.Keys.EndsAfter(start) && head.IsValidSeparator(start) {
 			starts[index] = start
 		}
 		previous = starts[index]

@@ -13,6 +13,7 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/base/failure"
 	"github.com/nuvola-fleet/ledger/internal/base/telemetry"
 	"github.com/nuvola-fleet/ledger/internal/base/transport"
+	"github.com/nuvola-fleet/ledger/internal/format/codec"
 	"github.com/nuvola-fleet/ledger/internal/policy"
 )
 
@@ -127,7 +128,8 @@ func (c *Caller) exchangeMessages(ctx context.Context, p *peer, request message)
 
 // prepareMessage encodes outgoing with the state that every message spreads.
 func (c *Caller) prepareMessage(outgoing message) []byte {
-	outgoing.rosterVersion, outgoing.lag, outgoing.flags = c.view.Load().version, c.getLag(), outgoing.flags|flagFollowsAssignment|flagReadsFormat3
+	outgoing.rosterVersion, outgoing.lag, outgoing.flags = c.view.Load().version, c.getLag(), outgoing.flags|flagFollowsAssignment
+	outgoing.formatVersion = codec.FormatVersion
 	if outgoing.lag >= c.Settings.MaxSchedulingDelay && c.self.ID.IsWorker() {
 		c.fitness.checkCPU()
 	}
@@ -149,8 +151,8 @@ func (c *Caller) receiveMessage(encoded []byte) (message, error) {
 	c.Telemetry.AddCount(telemetry.PeerBytesReceived, len(encoded))
 	incoming, err := decodeMessage(encoded)
 	c.roster.observeVersion(incoming.rosterVersion)
-	// Version 0.4 compatibility: a fenced member would keep its heads, and answer from revisions that it can never reload.
-	if err == nil && incoming.flags&flagReadsFormat3 == 0 && c.view.Load().formatVersion >= 3 {
+	// A fenced member would keep its heads, and answer from revisions that it can never reload.
+	if err == nil && max(incoming.formatVersion, codec.BaseVersion) < c.view.Load().formatVersion {
 		return message{}, errFencedMember
 	}
 	return incoming, err

@@ -9,6 +9,7 @@ import (
 	"go.opentelemetry.io/otel/trace"
 
 	"github.com/nuvola-fleet/ledger/internal/clock"
+	"github.com/nuvola-fleet/ledger/internal/format/codec"
 )
 
 // messageKind is the first byte of a message.
@@ -43,7 +44,7 @@ const (
 	flagFollowsAssignment
 	// flagAssignmentVersion means that an assignmentVersion follows the header. It exists only in the encoding.
 	flagAssignmentVersion
-	// flagReadsFormat3 is set in every message. Version 0.4 compatibility: its messages lack it.
+	// flagReadsFormat3 means that formatVersion is at least codec.Format3. It exists only in the encoding.
 	flagReadsFormat3
 	// flagClock in a request asks for a clock.Reading. In a reply it means that one precedes the payload. Version 0.4 ignores it.
 	flagClock messageFlags = 1 << 7
@@ -61,7 +62,7 @@ const (
 
 var (
 	errMalformedMessage = errors.New("malformed peer message")
-	errFencedMember     = errors.New("the member runs version 0.4, and the upgrade is finalized")
+	errFencedMember     = errors.New("the member runs an earlier version, and the upgrade is finalized")
 )
 
 type message struct {
@@ -74,7 +75,10 @@ type message struct {
 	// rosterVersion and lag are the sender's. lag is how long its goroutines wait for a CPU.
 	rosterVersion uint64
 	lag           time.Duration
-	// assignmentVersion is the sender's, or 0.
+	// formatVersion is the sender's codec.FormatVersion, or 0 for version 0.4. From codec.Format4 on, it is encoded
+	// in a field that earlier versions ignore: the method of a reply, and the assignmentVersion of a request.
+	formatVersion int
+	// assignmentVersion is that of the sender of a reply, or 0.
 	assignmentVersion uint32
 	span              trace.SpanContext
 	// clockReading is that of a reply with flagClock.
@@ -83,6 +87,7 @@ type message struct {
 }
 
 func encodeMessage(m message) []byte {
+	m.packFormatVersion()
 	encoded := append(make([]byte, 0, headerSize+versionSize+spanContextSize+clock.ReadingSize+len(m.payload)), byte(m.kind), byte(m.method))
 	encoded = binary.BigEndian.AppendUint64(encoded, m.rosterVersion)
 	encoded = binary.BigEndian.AppendUint16(encoded, uint16(min(m.lag/lagUnit, math.MaxUint16)))
@@ -141,5 +146,30 @@ func decodeMessage(encoded []byte) (message, error) {
 	if m.payload = rest; len(rest) > MaxPayloadSize {
 		return message{}, errMalformedMessage
 	}
+	m.unpackFormatVersion()
 	return m, nil
+}
+
+func (m *message) packFormatVersion() {
+	if m.formatVersion >= codec.Format3 {
+		m.flags |= flagReadsFormat3
+	}
+	switch {
+	case m.formatVersion < codec.Format4:
+	case m.kind.isReply():
+		m.method = Method(m.formatVersion)
+	default:
+		m.assignmentVersion = uint32(m.formatVersion)
+	}
+}
+
+func (m *message) unpackFormatVersion() {
+	if m.flags&flagReadsFormat3 == 0 {
+		return
+	}
+	if m.flags &^= flagReadsFormat3; m.kind.isReply() {
+		m.formatVersion, m.method = max(int(m.method), codec.Format3), 0
+	} else {
+		m.formatVersion, m.assignmentVersion = max(int(m.assignmentVersion), codec.Format3), 0
+	}
 }

@@ -11,14 +11,23 @@ import (
 )
 
 func TestMessageOfVersion04IsRefusedOnceRosterHasFormat3(t *testing.T) {
+	checkMessageIsFenced(t, message{kind: kindSuccess, flags: flagFollowsAssignment}, codec.Format3)
+}
+
+func TestMessageOfVersion05IsRefusedOnceRosterHasFormat4(t *testing.T) {
+	checkMessageIsFenced(t, message{kind: kindSuccess, flags: flagFollowsAssignment | flagReadsFormat3, assignmentVersion: 9}, codec.Format4)
+	checkMessageIsFenced(t, message{kind: kindCall, method: 9, flags: flagFollowsAssignment | flagReadsFormat3}, codec.Format4)
+}
+
+func checkMessageIsFenced(t *testing.T, sent message, rosterFormat int) {
 	runFleet(t, 2, func(t *testing.T, f *testFleet) {
-		member, old := f.instances[0], encodeMessage(message{kind: kindSuccess, flags: flagFollowsAssignment})
+		member, old := f.instances[0], encodeMessage(sent)
 		if _, err := member.receiveMessage(old); err != nil {
 			t.Fatalf("err=%v before the finalization, expected nil", err)
 		}
 		name := member.names.GetRosterName()
 		object, getErr := f.store.GetObject(t.Context(), name, objectstore.NoETag)
-		body, upgradeErr := codec.UpgradeEnvelope(codec.KindRoster, object.Body)
+		body, upgradeErr := codec.UpgradeEnvelope(codec.KindRoster, object.Body, rosterFormat)
 		if _, err := f.store.PutObject(t.Context(), name, body, object.ETag); errors.Join(getErr, upgradeErr, err) != nil {
 			t.Fatal(getErr, upgradeErr, err)
 		}

@@ -115,7 +115,7 @@ func (l *heldLease) getRemainingTimeLocked(check ClockCheck) time.Duration {
 // SelectLease returns the lease of next, the revision after base.
 func (s *Service) SelectLease(base *delivery.View, next *head.Head) head.ReadLease {
 	l := s.findLease(base.Keys.Start)
-	if l == nil || !next.IsActive() || !base.HasCurrentFormat() {
+	if l == nil || !next.IsActive() || !base.HasFormat(codec.Format3) {
 		return head.ReadLease{}
 	}
 	l.mutex.Lock()

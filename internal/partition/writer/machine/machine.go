@@ -11,6 +11,8 @@
 //  6. Apply the others to the next revision, and claim the maintenance that it needs (batch.go).
 //  7. Store that revision with one conditional PUT (put.go).
 //
+// A direct request has its rounds to itself, and skips stages 1 and 4.
+//
 // Invariants:
 //   - One Action runs at a time, so an instance has at most one revision of a head in flight.
 //   - No PUT settles a request. The next round does, so a success, a lost race and a lost reply take the same path.
@@ -288,7 +290,9 @@ func (m *Machine) beginRound(now time.Time) Action {
 	}
 	m.usesStore = slices.ContainsFunc(m.queue, func(p *delivery.Pending) bool { return p.WasSent })
 	m.roundView, m.roundRequests = m.view, slices.Clone(m.queue)
-	if m.env.HasPeers {
+	if index := slices.IndexFunc(m.queue, func(p *delivery.Pending) bool { return p.IsDirect }); index >= 0 {
+		m.roundRequests = m.roundRequests[index : index+1]
+	} else if m.env.HasPeers {
 		m.isActionUsingQueue = true
 		return Forward{m.roundView, m.roundRequests}
 	}
@@ -319,7 +323,7 @@ func (m *Machine) processLocally(now time.Time, requests []*delivery.Pending) Ac
 	if open = m.env.Turns.OrderRequests(now, view, open); len(open) == 0 {
 		return m.sleepFor(now, waitForInput, m.env.getDelay(policy.TurnRecheckInterval))
 	}
-	if isFirst := !m.hasPosted; !isFirst || view.Load.Group != 0 || view.Load.SlotCount != 0 {
+	if isFirst := !m.hasPosted; !open[0].IsDirect && (!isFirst || view.Load.Group != 0 || view.Load.SlotCount != 0) {
 		m.hasPosted, m.isActionUsingQueue = true, true
 		return Post{view, open, isFirst}
 	}
