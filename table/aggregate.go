@@ -74,7 +74,7 @@ func (a *Aggregate[I]) GetTotal(reader ledger.Reader, value I) (int64, error) {
 	if err := cmp.Or(err, a.index.CheckValueSize(encoded)); err != nil {
 		return 0, err
 	}
-	totals, err := readInRun(reader, func(run *engine.Run) ([]Total[I], error) {
+	totals, err := readInRun(reader, a.index.Table, func(run *engine.Run) ([]Total[I], error) {
 		return a.readTotals(run, func(l catalog.Layout) (read.Scan, error) {
 			return read.Scan{Keys: keyrange.ForPrefix(l.Prefix + encoded), Limit: 1}, nil
 		})
@@ -98,7 +98,7 @@ type totalListing[I any] struct {
 
 // GetTotals returns the totals other than 0 of the values that query selects, in their order. query.Limit is as in Index.GetRange.
 func (l totalListing[I]) GetTotals(reader ledger.Reader, query Query) ([]Total[I], error) {
-	return readInRun(reader, func(run *engine.Run) ([]Total[I], error) {
+	return readInRun(reader, l.index.Table, func(run *engine.Run) ([]Total[I], error) {
 		return read.GetLimitedRange(query.Limit, func(limit int) ([]Total[I], error) {
 			return l.readTotals(run, func(layout catalog.Layout) (read.Scan, error) {
 				scan, err := query.getScan(layout, indexQueryCodec{l.values, l.index})

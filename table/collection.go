@@ -43,7 +43,9 @@ type keyCodec[K any] interface {
 type collection[K, V any] struct {
 	catalog.Layout
 	// name includes the group.
-	name   string
+	name string
+	// table is nil for a log or counter.
+	table  *catalog.TableDeclaration
 	keys   keyCodec[K]
 	values Codec[V]
 	// checkKey is set if K has values that are not keys.
@@ -132,7 +134,7 @@ func (c *collection[K, V]) decodeListedRecord(version tree.Entry, position Posit
 type pointReads[K, V any] struct{ records *collection[K, V] }
 
 func (p pointReads[K, V]) getEntries(reader ledger.Reader, keys ...K) ([]tree.Entry, error) {
-	return readInRun(reader, func(run *engine.Run) (_ []tree.Entry, err error) {
+	return readInRun(reader, p.records.table, func(run *engine.Run) (_ []tree.Entry, err error) {
 		internalKeys := make([]string, len(keys))
 		for index, key := range keys {
 			if internalKeys[index], err = p.records.encodeKey(key); err != nil {

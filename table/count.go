@@ -42,7 +42,7 @@ func (l listing[K, V]) CountRange(ctx context.Context, db *ledger.DB, query Quer
 
 // GetRangeCount is CountRange in a transaction. It sees and conflicts with the same writes as GetRange.
 func (l listing[K, V]) GetRangeCount(reader ledger.Reader, query Query) (int64, error) {
-	return readInRun(reader, func(run *engine.Run) (int64, error) {
+	return readInRun(reader, l.records.table, func(run *engine.Run) (int64, error) {
 		layout := l.records.getQueryLayout(query)
 		layout.OmitsValues = true
 		getPage := func(scan read.Scan) ([]tree.Entry, error) {

@@ -33,3 +33,15 @@ func MarkTableDropping(ctx context.Context, db *ledger.DB, name string) error {
 	})
 	return err
 }
+
+// RemoveNotation leaves the table called name as a change of the catalog by version 0.5 does.
+func RemoveNotation(ctx context.Context, db *ledger.DB, name string) error {
+	_, err := schema.EditCatalog(ctx, engine.UnwrapHandle(db), func(c *catalog.Catalog) (bool, error) {
+		c.Tables[name].SchemaVersion = 0
+		for _, index := range c.Tables[name].Indexes {
+			index.Decoders = nil
+		}
+		return true, nil
+	})
+	return err
+}

@@ -122,7 +122,7 @@ func (x *Index[I, K, V]) GetName() string { return x.index.Name }
 
 // GetRecord returns the record that has value, or ledger.ErrNotFound.
 func (x *UniqueIndex[I, K, V]) GetRecord(reader ledger.Reader, value I) (Record[K, V], error) {
-	return readInRun(reader, func(run *engine.Run) (Record[K, V], error) { return x.getRecord(indexing.GetRunState(run), value) })
+	return readInRun(reader, x.index.Table, func(run *engine.Run) (Record[K, V], error) { return x.getRecord(indexing.GetRunState(run), value) })
 }
 
 func (x *UniqueIndex[I, K, V]) getRecord(state *indexing.RunState, value I) (_ Record[K, V], err error) {

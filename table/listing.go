@@ -35,7 +35,7 @@ func newListing[K, V any](records *collection[K, V]) listing[K, V] {
 // GetRange returns the first query.Limit records of query or, if that is 0, all of them. A read-write
 // transaction sees its own writes, except appends, and conflicts with any write in the keys that the result covers.
 func (l listing[K, V]) GetRange(reader ledger.Reader, query Query) ([]Record[K, V], error) {
-	return readInRun(reader, func(run *engine.Run) ([]Record[K, V], error) {
+	return readInRun(reader, l.records.table, func(run *engine.Run) ([]Record[K, V], error) {
 		return read.GetLimitedRange(query.Limit, func(limit int) ([]Record[K, V], error) {
 			limited := query // A snapshot may repeat the run.
 			limited.Limit = limit
@@ -328,15 +328,21 @@ func (r snapshotRead) visitRecords(ctx context.Context, e *engine.Engine, visit 
 }
 
 // readInRun calls read with the run of reader. A snapshot gives it a run of its own, so that its failure does not affect later reads.
-func readInRun[T any](reader ledger.Reader, read func(*engine.Run) (T, error)) (result T, err error) {
+// table is nil for a log or counter.
+func readInRun[T any](reader ledger.Reader, table *catalog.TableDeclaration, read func(*engine.Run) (T, error)) (result T, err error) {
 	switch source := reader.(type) {
 	case *ledger.Tx:
+		if table != nil {
+			if err := indexing.GetWriteState(source).MergePutsForRead(table); err != nil {
+				return result, err
+			}
+		}
 		return read(engine.UnwrapHandle(source).GetRun())
 	case *ledger.ReadTx:
 		return read(engine.UnwrapHandle(source).GetRun())
 	case *ledger.Snapshot:
 		err = source.RunReadTransaction(func(tx *ledger.ReadTx) (err error) {
-			result, err = readInRun(tx, read)
+			result, err = readInRun(tx, table, read)
 			return err
 		})
 		return result, err

@@ -78,11 +78,12 @@ func TestPutKeepsUnknownFieldsWithTheirElementInAnyOrder(t *testing.T) {
 		return "[" + strings.Join(elements, ",") + "]"
 	}
 	for _, stored := range []string{"abc", "acb", "bac", "bca", "cab", "cba"} {
-		for _, written := range []string{"abc", "ab", "ac", "bc", "b", ""} {
+		checkPutOver(t, stored+" unchanged", formatElements(stored), nameSet{"a", "b", "c"}, formatElements(stored))
+		for _, written := range []string{"ab", "ac", "bc", "b", ""} {
 			checkPutOver(t, stored+" to "+written, formatElements(stored), nameSet(strings.Split(written, "")), formatElements(written))
 		}
 		titled := `{"Title":"old","Names":` + formatElements(stored) + `}`
-		checkPutOver(t, stored+" with a title", titled, titledSet{"new", nameSet{"a", "b", "c"}}, `{"Names":`+formatElements("abc")+`,"Title":"new"}`)
+		checkPutOver(t, stored+" with a title", titled, titledSet{"new", nameSet{"a", "b", "c"}}, `{"Names":`+formatElements(stored)+`,"Title":"new"}`)
 		checkPutOver(t, stored+" with a title and a removal", titled, titledSet{"new", nameSet{"a", "b"}}, `{"Names":`+formatElements("ab")+`,"Title":"new"}`)
 	}
 }

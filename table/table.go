@@ -37,7 +37,8 @@ func NewTableWithCodec[K, V any](name string, codec Codec[V], options ...Option)
 	t := &Table[K, V]{pointReads: pointReads[K, V]{records}, listing: newListing(records)}
 	t.declaration = catalog.NewTableDeclaration(records.Layout, records.name, records.keys.GetElementTypes())
 	t.declaration.ComputeValues, t.declaration.BuildIndexIfEmpty = t.computeValues, schema.BuildIndexIfEmpty
-	if mayHaveUnknownFields(reflect.TypeFor[V]()) {
+	records.table = t.declaration
+	if mayHaveUnknownFields(reflect.TypeFor[V]()) || records.options.schemaVersion != 0 {
 		t.declaration.Values = newValueSchema(codec)
 		t.declaration.Values.Version, t.declaration.Values.Changes = records.options.schemaVersion, records.options.schemaChanges
 	}
@@ -85,8 +86,8 @@ func (t *Table[K, V]) InsertRecord(tx *ledger.Tx, key K, value V) {
 
 // PutRecord stores a record, whether or not key has one. It keeps the JSON fields of the
 // old record that V lacks, or fails the commit with ErrSchemaMismatch if it could lose any other
-// part of that record, as after a change of notation without WithSchemaVersion. If the table has an index or V has
-// fields or elements other than bytes, the transaction reads the old record, and so conflicts with other writes to it.
+// part of that record, as after a change of notation without WithSchemaVersion. The transaction reads the old record, and so
+// conflicts with other writes to it, unless the table has no index or schema version, and V is a plain string, integer, boolean, byte slice or time.
 func (t *Table[K, V]) PutRecord(tx *ledger.Tx, key K, value V) {
 	t.addWrite(tx, head.OperationPut, key, value, false)
 }

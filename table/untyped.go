@@ -71,6 +71,7 @@ func NewUntypedCollection(info CollectionInfo) *UntypedCollection {
 	c := &UntypedCollection{pointReads: pointReads[tuple.Tuple, []byte]{records}, listing: newListing(records), Info: info}
 	if info.Kind == KindTable {
 		c.declaration = newWritableDeclaration(info)
+		records.table = c.declaration
 	}
 	return c
 }

@@ -1,11 +1,13 @@
 package table
 
 import (
+	"errors"
 	"fmt"
 
 	"github.com/nuvola-fleet/ledger"
 	"github.com/nuvola-fleet/ledger/internal/catalog"
 	"github.com/nuvola-fleet/ledger/internal/engine"
+	"github.com/nuvola-fleet/ledger/internal/format/codec"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/format/recordvalue"
 	"github.com/nuvola-fleet/ledger/internal/format/tree"
@@ -17,7 +19,7 @@ import (
 // newWritableDeclaration returns the declaration with which an UntypedCollection maintains the indexes of info.
 func newWritableDeclaration(info CollectionInfo) *catalog.TableDeclaration {
 	d := catalog.NewStoredDeclaration(info)
-	d.BuildIndexIfEmpty = schema.BuildIndexIfEmpty
+	d.BuildIndexIfEmpty, d.IsUntyped = schema.BuildIndexIfEmpty, true
 	d.ComputeValues = func(_ tree.Entry, indexes []*catalog.BoundIndex) ([][]string, error) {
 		return nil, fmt.Errorf("%w: %v has a Go function, so only a program that declares it can store a record; WithFunctionConversion turns it into a declared index", ErrSchemaMismatch, indexes[0].IndexDeclaration)
 	}
@@ -26,11 +28,13 @@ func newWritableDeclaration(info CollectionInfo) *catalog.TableDeclaration {
 
 // InsertRecord is Table.InsertRecord for a collection of KindTable. It maintains the declared indexes, counts and
 // sums of c.Info. With a function index, the commit fails with ErrSchemaMismatch. Of value, it checks only the indexed and summed fields.
+// If the table's Go type decodes an indexed field itself, that must have a UUID in lower case, or a value that is in the index.
+// The record gets the highest schema version of the table.
 func (c *UntypedCollection) InsertRecord(tx *ledger.Tx, key tuple.Tuple, value []byte) error {
 	return c.addRecordWrite(tx, head.OperationInsert, key, value)
 }
 
-// ReplaceRecord is InsertRecord that replaces the whole value of an existing record. It reads that record, and keeps its schema version.
+// ReplaceRecord is InsertRecord that replaces the whole value of an existing record. It reads that record.
 func (c *UntypedCollection) ReplaceRecord(tx *ledger.Tx, key tuple.Tuple, value []byte) error {
 	return c.addRecordWrite(tx, head.OperationPut, key, value)
 }
@@ -52,16 +56,35 @@ func (c *UntypedCollection) addRecordWrite(tx *ledger.Tx, operation head.Operati
 		return err
 	}
 	state := indexing.GetWriteState(tx)
-	if operation == head.OperationPut {
-		old, err := state.Transaction.GetEntries(state.Context, write.Key)
+	if operation != head.OperationDelete {
+		version, err := c.loadSchemaVersion(state)
 		if err != nil {
 			return err
 		}
-		_, version := recordvalue.CutVersion(old[0].Value)
+		if operation == head.OperationPut {
+			old, err := c.getEntries(tx, key)
+			if err != nil {
+				return err
+			}
+			_, oldVersion := recordvalue.CutVersion(old[0].Value)
+			version = max(version, oldVersion)
+		}
 		write.Value = recordvalue.AddVersion(string(value), version)
 	}
 	state.AddRecordWrite(c.declaration, write, true)
 	return nil
+}
+
+// loadSchemaVersion returns the version of a value without a Go type. That may be in the newest notation, of which a lower version would let a put discard parts.
+func (c *UntypedCollection) loadSchemaVersion(state *indexing.RunState) (uint64, error) {
+	table, err := state.LoadStoredTable(c.declaration)
+	if err != nil || table.SchemaVersion == 0 {
+		return 0, err
+	}
+	if err = catalog.RequireFormat(state.Context, state.Engine, codec.Format3); errors.Is(err, ledger.ErrUpgradePending) {
+		return 0, nil // No record has a version yet.
+	}
+	return table.SchemaVersion, err
 }
 
 // checkNotation refuses a value that the table's Go type could not decode because of an indexed or summed field.

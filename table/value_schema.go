@@ -1,6 +1,7 @@
 package table
 
 import (
+	"encoding/json"
 	"fmt"
 	"reflect"
 	"time"
@@ -36,10 +37,15 @@ func WithSchemaVersion(version uint64, changedPaths ...string) Option {
 // Another release may have stored more fields, elements or digits there.
 func mayHaveUnknownFields(goType reflect.Type) bool {
 	valueType := jsontype.NewType(goType)
-	if valueType.HasKind(reflect.Slice) {
+	switch {
+	case valueType.Go == reflect.TypeFor[time.Time]() || valueType.Go == reflect.TypeFor[json.RawMessage]():
+		return false
+	case valueType.HasOwnDecoder():
+		return true
+	case valueType.HasKind(reflect.Slice):
 		return valueType.Go.Elem().Kind() != reflect.Uint8
 	}
-	return valueType.HasKind(reflect.Struct, reflect.Interface, reflect.Map, reflect.Array) && valueType.Go != reflect.TypeFor[time.Time]()
+	return valueType.HasKind(reflect.Struct, reflect.Interface, reflect.Map, reflect.Array, reflect.Float32, reflect.Float64)
 }
 
 // newValueSchema returns the schema of version 0 for the values of a codec.

@@ -9,6 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/nuvola-fleet/ledger"
+	"github.com/nuvola-fleet/ledger/internal/base/jsonl"
 )
 
 func listTableWriteCommands() []*cobra.Command {
@@ -102,6 +103,9 @@ func newRecordCommand(kind operationKind, command *cobra.Command) *cobra.Command
 }
 
 func compactJSON(text string) (string, error) {
+	if !jsonl.IsValidUnicode([]byte(text)) {
+		return "", newUsageError("the value %.40q is not valid UTF-8, or has an unpaired surrogate; save it as UTF-8, or pass --raw for a codec other than JSON", text)
+	}
 	var compacted bytes.Buffer
 	if err := json.Compact(&compacted, bytes.TrimPrefix([]byte(text), []byte("\uFEFF"))); err != nil {
 		return "", usageError{fmt.Errorf("the value %.40q is not JSON (%w); a JSON string needs double quotes, and another codec needs --raw", text, err)}

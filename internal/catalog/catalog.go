@@ -9,6 +9,7 @@ import (
 
 	"github.com/nuvola-fleet/ledger"
 	"github.com/nuvola-fleet/ledger/internal/engine"
+	"github.com/nuvola-fleet/ledger/internal/format/indexfield"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
 	"github.com/nuvola-fleet/ledger/internal/format/tree"
 	"github.com/nuvola-fleet/ledger/table/tabletype"
@@ -49,6 +50,8 @@ type StoredTable struct {
 	Indexes []*StoredIndex `json:"indexes"`
 	// Dropped has the indexes that DropIndex has removed and that have not been built again.
 	Dropped []DroppedIndex `json:"dropped,omitempty"`
+	// SchemaVersion is the highest schema version of a record.
+	SchemaVersion uint64 `json:"schema_version,omitempty"`
 	// DropVersion, if set, is the version of the catalog in which DropTable began.
 	DropVersion uint64 `json:"drop_version,omitempty"`
 }
@@ -79,6 +82,8 @@ type StoredIndex struct {
 	Conversion      IndexConversion `json:"conversion,omitzero"`
 	// HasReaders is set in an aggregate whose drop began when it was ready. Writes then keep its totals exact.
 	HasReaders bool `json:"has_readers,omitempty"`
+	// Decoders is the result of indexfield.Definition.GetDecoders in a program that has written the table.
+	Decoders []indexfield.Decoder `json:"decoders,omitempty"`
 }
 
 // IndexConversion is set while the entries of a function index are compared with the declared Definition that
@@ -106,6 +111,9 @@ func (t *StoredTable) FindIndex(name string) *StoredIndex {
 
 func (c *Catalog) AddTable(d *TableDeclaration) {
 	table := &StoredTable{KeyType: d.KeyType}
+	if d.Values != nil {
+		table.SchemaVersion = d.Values.Version
+	}
 	for _, index := range d.GetIndexes() {
 		c.AddIndex(table, index, tabletype.IndexReady)
 	}
@@ -131,7 +139,7 @@ func (c *Catalog) IsTableDropped(name string) bool {
 func (c *Catalog) AddIndex(table *StoredTable, d *IndexDeclaration, state tabletype.IndexState) {
 	c.LastIndexID++
 	table.Dropped = slices.DeleteFunc(table.Dropped, d.matchesDropped)
-	stored := &StoredIndex{Name: d.Name, Definition: d.GetInitialDefinition(), ID: c.LastIndexID, State: state, Versioning: VersioningOff}
+	stored := &StoredIndex{Name: d.Name, Definition: d.GetInitialDefinition(), ID: c.LastIndexID, State: state, Versioning: VersioningOff, Decoders: d.Fields.GetDecoders()}
 	if d.IsPaginated && state == tabletype.IndexReady {
 		stored.Versioning = VersioningOn
 	}

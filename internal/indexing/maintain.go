@@ -20,8 +20,10 @@ type recordChange struct {
 	position int
 	// wasInserted means that the first write is an insert, so that the run commits only if there is no old record.
 	wasInserted bool
-	// wasReplaced means that a write has discarded the old record with its unknown fields.
-	wasReplaced bool
+	// puts follow base if hasBase is set, and otherwise the old record. Until they are merged, final has the value of the last.
+	puts    []pendingPut
+	base    tree.Entry
+	hasBase bool
 	// IsCopy means that a tenant's import or restore writes a record that a database has had, with any count of entries.
 	IsCopy bool
 	// bound and old are set after the closure. old is a tombstone if there is no old record or the commit does not depend on it.
@@ -42,12 +44,18 @@ func (s *RunState) AddRecordWrite(table *catalog.TableDeclaration, write head.Wr
 			s.ChangesByKey = map[string]*recordChange{}
 		}
 		change = &recordChange{position: len(s.changes), wasInserted: write.Operation == head.OperationInsert}
+		change.base.Flags, change.hasBase = tree.FlagTombstone, s.isInDeletedRange(write.Key)
 		s.changes, s.ChangesByKey[write.Key] = append(s.changes, change), change
 	}
 	change.table, change.final, change.hasFinalEntries = table, tree.Entry{Key: write.Key, Value: write.Value}, false
-	change.wasReplaced = change.wasReplaced || isReplacement || s.isInDeletedRange(write.Key)
 	if write.Operation == head.OperationDelete || write.Operation == head.OperationExpire {
 		change.final.Flags = tree.FlagTombstone
+	}
+	put := pendingPut{table, write.Value}
+	if isReplacement || !put.isMergeable() {
+		change.base, change.hasBase, change.puts = change.final, true, nil
+	} else if change.puts = append(change.puts, put); !slices.Contains(s.putTables, table) {
+		s.putTables = append(s.putTables, table)
 	}
 }
 
@@ -91,13 +99,16 @@ func (s *RunState) finishWrites() error {
 		return err
 	}
 	for _, change := range s.changes {
-		if err := s.keepUnknownFields(change); err != nil {
+		if err := s.mergePuts(change); err != nil {
 			return err
 		}
 		if err := s.requireReadableValue(change); err != nil {
 			return err
 		}
 		if err := change.checkUnbuiltIndexes(); err != nil {
+			return err
+		}
+		if err := s.requireCanonicalValues(change); err != nil {
 			return err
 		}
 	}
@@ -116,7 +127,7 @@ func (s *RunState) finishWrites() error {
 		catalog.WriteManifest(s.Transaction, change.old, final)
 	}
 	deltas.WriteDeltas(s.Transaction)
-	return nil
+	return s.recordNotations()
 }
 
 // readOldRecords sets bound and old in each of changes. It reads in parallel.
@@ -127,7 +138,7 @@ func (s *RunState) readOldRecords(changes []*recordChange) (err error) {
 			return err
 		}
 		change.old.Entry = tree.Entry{Key: change.final.Key, Flags: tree.FlagTombstone}
-		if !change.wasInserted && (change.bound.HasManifests || len(change.bound.UnbuiltIndexes) > 0 || change.keepsUnknownFields()) {
+		if !change.wasInserted && (change.bound.HasManifests || len(change.bound.UnbuiltIndexes) > 0 || change.needsOldValue()) {
 			keys = append(keys, change.final.Key)
 		}
 	}
@@ -141,11 +152,6 @@ func (s *RunState) readOldRecords(changes []*recordChange) (err error) {
 	return err
 }
 
-func (c *recordChange) keepsUnknownFields() bool {
-	value, _ := recordvalue.CutVersion(c.final.Value)
-	return !c.wasReplaced && c.table.Values != nil && value != "" && (value[0] == '{' || value[0] == '[')
-}
-
 // requireReadableValue refuses a schema version for as long as version 0.4, which would misread it, can use the database.
 func (s *RunState) requireReadableValue(change *recordChange) error {
 	if !recordvalue.HasEnvelope(change.final.Value) {
@@ -157,31 +163,18 @@ func (s *RunState) requireReadableValue(change *recordChange) error {
 	return nil
 }
 
-// keepUnknownFields adds the fields of the old record that the program does not know to the final one.
-func (s *RunState) keepUnknownFields(change *recordChange) error {
-	if !change.keepsUnknownFields() || change.old.IsTombstone() {
-		return nil
-	}
-	merged, err := change.table.Values.MergePut(change.old.Value, change.final.Value)
-	if err != nil {
-		return fmt.Errorf("%w: record %v of table %q: %w; use the current value type, name a changed member in WithSchemaVersion, or call ReplaceRecord to discard the stored value",
-			catalog.ErrSchemaMismatch, change.table.DescribeKey(change.final.Key), change.table.Name, err)
-	}
-	if merged != change.final.Value {
-		change.final.Value, change.hasFinalEntries = merged, false
-		s.Transaction.AddWrite(head.Write{Operation: head.OperationPut, Key: change.final.Key, Value: change.final.Value})
-	}
-	return nil
-}
-
 // writeEntries replaces the entries of every changed record. Only a unique
 // value that none of these records had before is conditional.
 func (s *RunState) writeEntries() error {
-	added, err := s.listAddedEntries()
+	removed, err := s.listOldEntries()
 	if err != nil {
 		return err
 	}
-	removed, err := s.listOldEntries()
+	oldOwners := make(map[string]string, len(removed))
+	for _, entry := range removed {
+		oldOwners[entry.Key] = entry.RecordKey
+	}
+	added, err := s.listAddedEntries(oldOwners)
 	if err != nil || len(added)+len(removed) == 0 {
 		return err
 	}
@@ -197,12 +190,10 @@ func (s *RunState) writeEntries() error {
 	if len(s.changes) == 1 && len(removed) > maxRecordEntryCount/2 {
 		writeOldEntry = s.Transaction.AddAuxiliaryWrite
 	}
-	oldOwners := make(map[string]string, len(removed))
 	for _, entry := range removed {
 		if _, isKept := s.addedEntries[entry.Key]; !isKept {
 			writeOldEntry(head.Write{Operation: head.OperationDelete, Key: entry.Key})
 		}
-		oldOwners[entry.Key] = entry.RecordKey
 	}
 	for _, entry := range added {
 		oldOwner, wasOwned := oldOwners[entry.Key]
@@ -250,14 +241,14 @@ func (s *RunState) checkEntryCounts(oldEntries []catalog.IndexEntry) error {
 	return nil
 }
 
-// listAddedEntries returns the final entries of the changed records, and fills s.addedEntries.
-func (s *RunState) listAddedEntries() (added []catalog.IndexEntry, err error) {
+// listAddedEntries returns the final entries of the changed records, and fills s.addedEntries. oldOwners has the record key of each old entry.
+func (s *RunState) listAddedEntries(oldOwners map[string]string) (added []catalog.IndexEntry, err error) {
 	for _, change := range s.changes {
-		entries, err := s.getFinalEntries(change)
-		if err != nil {
+		if _, err := s.getFinalEntries(change); err != nil {
 			return nil, err
 		}
-		added = append(added, entries...)
+		change.omitUnclaimedEntries(oldOwners)
+		added = append(added, change.finalEntries...)
 	}
 	if len(added) > 0 {
 		s.addedEntries = make(map[string]catalog.IndexEntry, len(added))

@@ -30,11 +30,17 @@ type RunState struct {
 	changes      []*recordChange
 	ChangesByKey map[string]*recordChange
 	tables       []*catalog.BoundTable
+	// putTables has the declarations of the puts that are not merged.
+	putTables []*catalog.TableDeclaration
 	// addedEntries has the entries that the commit writes, by key.
 	addedEntries map[string]catalog.IndexEntry
 	CounterKeys  []CounterKey
 	// deletedRanges has the ranges of records that the run has deleted without reading them.
 	deletedRanges []keyrange.Range
+
+	// currentCatalog and indexedPrefixes cache the reads of LoadStoredTable and requireIndexedValue.
+	currentCatalog  *catalog.Catalog
+	indexedPrefixes map[string]bool
 
 	// fenceVersion is the lowest catalog version that the run has declared, or 0.
 	fenceVersion uint64

@@ -7,6 +7,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/nuvola-fleet/ledger/internal/catalog"
+	"github.com/nuvola-fleet/ledger/table/tabletype"
 )
 
 // unbuiltIndexError refuses a write that gives a record a value whose uniqueness index cannot check yet.
@@ -41,4 +42,21 @@ func (c *recordChange) checkUnbuiltIndexes() error {
 		}
 	}
 	return nil
+}
+
+// omitUnclaimedEntries removes the final entries of the unique values that the record of c has had without their entries.
+// A duplicate may hold those. The backfill adds or reports each value that a manifest lacks.
+func (c *recordChange) omitUnclaimedEntries(oldOwners map[string]string) {
+	for _, index := range c.bound.Indexes {
+		if !index.IsUnique || index.Stored.State == tabletype.IndexReady {
+			continue
+		}
+		oldEntries, _ := c.bound.ComputeEntries([]*catalog.BoundIndex{index}, c.old.Entry) // A record that cannot be decoded has no value to keep.
+		isUnclaimed := map[string]bool{}
+		for _, entry := range oldEntries {
+			owner, isOwned := oldOwners[entry.Key]
+			isUnclaimed[entry.Key] = !isOwned || owner != entry.RecordKey
+		}
+		c.finalEntries = slices.DeleteFunc(c.finalEntries, func(entry catalog.IndexEntry) bool { return isUnclaimed[entry.Key] })
+	}
 }

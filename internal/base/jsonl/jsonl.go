@@ -79,7 +79,7 @@ func cutLine(data []byte, isEnd bool) (int, []byte, error) {
 
 func decodeLine[Line any](text []byte, line *Line) error {
 	// encoding/json would replace invalid text with U+FFFD.
-	if !utf8.Valid(text) || hasUnpairedSurrogate(text) {
+	if !IsValidUnicode(text) {
 		return fmt.Errorf("%w: the text is not valid UTF-8; use a _base64 field for other bytes", failure.ErrInvalidArgument)
 	}
 	if text[0] != '{' {
@@ -151,6 +151,9 @@ func checkFieldsAreDistinct(object []byte, checker NullChecker) error {
 
 // escapePattern matches a surrogate pair, an unpaired surrogate (captured) or any other escape.
 var escapePattern = regexp.MustCompile(`(?i)\\(?:ud[89ab]..\\ud[c-f]..|(ud[89a-f])|.)`)
+
+// IsValidUnicode reports whether encoding/json decodes text without replacing a part of it by U+FFFD.
+func IsValidUnicode(text []byte) bool { return utf8.Valid(text) && !hasUnpairedSurrogate(text) }
 
 func hasUnpairedSurrogate(text []byte) bool {
 	if !bytes.Contains(text, []byte(`\ud`)) && !bytes.Contains(text, []byte(`\uD`)) {

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"encoding/json"
 	"fmt"
-	"unicode/utf8"
 
 	"github.com/nuvola-fleet/ledger/internal/base/failure"
 )
@@ -19,7 +18,7 @@ type ValueFields struct {
 // EncodeValue sets Value if the encoder of NewEncoder writes that byte for byte.
 func EncodeValue(value []byte) (fields ValueFields) {
 	var compact bytes.Buffer
-	if json.Compact(&compact, value) == nil && compact.Len() == len(value) && utf8.Valid(value) && !bytes.ContainsFunc(value, isHiddenCharacter) && !hasUnpairedSurrogate(value) && canNestValue(value) {
+	if json.Compact(&compact, value) == nil && compact.Len() == len(value) && IsValidUnicode(value) && !bytes.ContainsFunc(value, isHiddenCharacter) && canNestValue(value) {
 		fields.Value = value
 	} else {
 		fields.ValueText, fields.ValueBase64 = EncodeBytes(string(value))

@@ -12,6 +12,7 @@ import (
 
 	"github.com/tidwall/gjson"
 
+	"github.com/nuvola-fleet/ledger/internal/base/jsonl"
 	"github.com/nuvola-fleet/ledger/internal/format/jsontype"
 	"github.com/nuvola-fleet/ledger/internal/format/tupletext"
 	"github.com/nuvola-fleet/ledger/tuple"
@@ -65,7 +66,7 @@ func (d *Definition) CheckNotation(value string) error {
 		}
 		err := visitPath(occurrences{gjson.Parse(value)}, field.path, func(values occurrences) error {
 			if slices.ContainsFunc(values, func(value gjson.Result) bool { return !field.hasNotation(value) }) {
-				return fmt.Errorf("the JSON is not of type %s", field.describeNotation())
+				return fmt.Errorf("the JSON is not valid Unicode, or not of type %s", field.describeNotation())
 			}
 			return nil
 		})
@@ -87,6 +88,9 @@ func (f *Field) describeNotation() string {
 func (f *Field) hasNotation(value gjson.Result) bool {
 	if value.Type == gjson.Null {
 		return true
+	}
+	if !jsonl.IsValidUnicode([]byte(value.Raw)) { // The decoder would replace a part of it by U+FFFD.
+		return false
 	}
 	if f.isQuoted {
 		if value.Type != gjson.String || !gjson.Valid(value.Str) {

@@ -49,6 +49,8 @@ type Field struct {
 	// isQuoted means that a number or boolean has the JSON option "string".
 	isQuoted   bool
 	transforms []Transform
+	// decoder is not a part of the definition's text, because no index value depends on it.
+	decoder Decoder
 }
 
 // getSharedPath returns the path up to its last multivalued step.
@@ -103,6 +105,7 @@ type Definition struct {
 	sharedPath []step
 	usesValue  bool
 	text       string
+	decoders   []Decoder
 }
 
 // NewDefinition combines fields. The multivalued ones must be in the elements of one array.
@@ -124,6 +127,11 @@ func NewDefinition(fields []Field) (*Definition, error) {
 		texts, d.usesValue = append(texts, field.String()), d.usesValue || !field.isInKey
 	}
 	d.text = strings.Join(texts, ",")
+	if slices.ContainsFunc(fields, func(field Field) bool { return field.decoder != DecoderPlain }) {
+		for _, field := range fields {
+			d.decoders = append(d.decoders, field.decoder)
+		}
+	}
 	return d, nil
 }
 

@@ -1,6 +1,7 @@
 package indexfield
 
 import (
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"reflect"
@@ -112,11 +113,15 @@ func (f *Field) resolveValuePath(t jsontype.Type, names []string, target reflect
 		if err != nil {
 			return nil, err
 		}
+		if classifyDecoder(t) != DecoderPlain {
+			f.decoder = DecoderCustom
+		}
 		field, _ := t.FindField(next.name)
 		f.isQuoted = field.IsQuoted() && !nextType.HasKind(reflect.Struct, reflect.Slice, reflect.Array, reflect.Interface) &&
 			slices.Contains([]string{"integer", "float", "boolean"}, f.elementType)
 		f.path, t = append(f.path, next), nextType
 	}
+	f.decoder = cmp.Or(f.decoder, classifyDecoder(t))
 	switch {
 	case isDynamic(t):
 		return target, nil

@@ -59,10 +59,28 @@ func (m *merger) mergeArrays(at location, stored, known, next *node) (string, er
 			}
 		}
 	}
+	if known.getText() == next.getText() {
+		restoreOrder(merged, sources)
+	}
 	if slices.Equal(merged, listTexts(nextElements)) {
 		return next.getText(), nil
 	}
 	return "[" + strings.Join(merged, ",") + "]", nil
+}
+
+// restoreOrder gives the elements of an unchanged array their stored order, which the program's type may not keep.
+// sources is a result of findSources. An element that the decoder has added keeps its index.
+func restoreOrder(elements []string, sources []int) {
+	var indexes []int
+	for index, source := range sources {
+		if source >= 0 {
+			indexes = append(indexes, index)
+		}
+	}
+	original := slices.Clone(elements)
+	for rank, index := range slices.SortedFunc(slices.Values(indexes), func(first, second int) int { return sources[first] - sources[second] }) {
+		elements[indexes[rank]] = original[index]
+	}
 }
 
 func listTexts(nodes []*node) []string {
@@ -166,7 +184,7 @@ func isProjection(valueType jsontype.Type, stored, known *node) bool {
 type elementMatching struct {
 	// targets has the index in next of each element of known, or -1.
 	targets []int
-	// isAmbiguous marks equal elements of known, of which next has only some.
+	// isAmbiguous marks an element that may have become any of several equal elements of next, or that equals one that next lacks.
 	// mayBeChanged marks an element without a target that the program may have turned into an added one.
 	isAmbiguous, mayBeChanged []bool
 	// addedIndexes has the elements of next that are no target, in ascending order.
@@ -189,14 +207,24 @@ func matchElements(elementType jsontype.Type, known, next []*node) *elementMatch
 	knownByText, nextByText := groupIndexes(known, (*node).getText), groupIndexes(next, (*node).getText)
 	matching := &elementMatching{targets: slices.Repeat([]int{-1}, len(known)), isAmbiguous: make([]bool, len(known)), mayBeChanged: make([]bool, len(known))}
 	isTarget := make([]bool, len(next))
+	isAppend := len(next) >= len(known) && slices.Equal(listTexts(known), listTexts(next[:len(known)]))
 	for index, element := range known {
 		key, before, after := getKey(element), knownByText[element.text], nextByText[element.text]
 		rank, _ := slices.BinarySearch(before, index)
 		if key != "" && len(knownByKey[key]) == 1 && len(nextByKey[key]) == 1 {
 			after = nextByKey[key]
 		}
-		if matching.isAmbiguous[index] = len(after) > 0 && len(after) < len(before); rank < len(after) {
+		if matching.isAmbiguous[index] = !isAppend && len(after) > 0 && len(after) != len(before); rank < len(after) {
 			matching.targets[index], isTarget[after[rank]] = after[rank], true
+		}
+	}
+	// Equal elements are matched by rank. That is in doubt if they have moved, unless insertions or removals explain it.
+	isShifted := len(known) != len(next) && slices.IsSorted(slices.DeleteFunc(slices.Clone(matching.targets), func(target int) bool { return target < 0 }))
+	for text, before := range knownByText {
+		if after := nextByText[text]; !isShifted && len(before) > 1 && len(after) > 0 && !slices.Equal(before, after) {
+			for _, index := range before {
+				matching.isAmbiguous[index] = true
+			}
 		}
 	}
 	for index := range next {
@@ -224,6 +252,7 @@ func (e *elementMatching) guessTarget(knownIndex int) int {
 }
 
 // listKeyNames returns the members that identify an array element: the fields with the tag `ledger:"key"`, or else ID, or else Name.
+// Those two are Go names or, failing that, JSON names, in any letter case.
 func listKeyNames(elementType jsontype.Type) (names []string, isDeclared bool) {
 	for _, field := range elementType.ListFields() {
 		if field.Tag.Get("ledger") == "key" {
@@ -234,6 +263,10 @@ func listKeyNames(elementType jsontype.Type) (names []string, isDeclared bool) {
 		return names, true
 	}
 	for _, name := range []string{"ID", "Name"} {
+		fields := elementType.ListFields()
+		if index := slices.IndexFunc(fields, func(field jsontype.Field) bool { return strings.EqualFold(field.GoName, name) }); index >= 0 {
+			return []string{fields[index].Name}, false
+		}
 		if field, isFound := elementType.FindField(name); isFound {
 			return []string{field.Name}, false
 		}

@@ -9,10 +9,10 @@ import (
 	"strconv"
 	"strings"
 	"time"
-	"unicode/utf8"
 
 	"github.com/tidwall/gjson"
 
+	"github.com/nuvola-fleet/ledger/internal/base/jsonl"
 	"github.com/nuvola-fleet/ledger/internal/format/jsontype"
 )
 
@@ -38,7 +38,7 @@ func parseNode(text string) *node {
 			// Every decoder replaces an earlier scalar, unless the later value is null.
 			earlier := n.members[unquoted]
 			isCombined := earlier != nil && earlier.text != value.text && (earlier.isContainer() || value.isAbsentOrNull())
-			n.members[unquoted], n.hasLostMember = value, n.hasLostMember || isCombined || !isValidUnicode(name.Raw)
+			n.members[unquoted], n.hasLostMember = value, n.hasLostMember || isCombined || !jsonl.IsValidUnicode([]byte(name.Raw))
 		}
 	case n.isArray():
 		for _, element := range gjson.Parse(n.text).ForEach {
@@ -46,15 +46,6 @@ func parseNode(text string) *node {
 		}
 	}
 	return n
-}
-
-// escapePattern matches one escape of a JSON string, or a pair of surrogates. Its group matches a surrogate without a partner.
-var escapePattern = regexp.MustCompile(`(?i)\\ud[89ab]..\\ud[c-f]..|(\\ud[89a-f]..)|\\.`)
-
-// isValidUnicode reports whether encoding/json decodes a JSON scalar without replacing a part of it by U+FFFD.
-func isValidUnicode(scalar string) bool {
-	return utf8.ValidString(scalar) && (!strings.Contains(scalar, `\u`) ||
-		!slices.ContainsFunc(escapePattern.FindAllStringSubmatch(scalar, -1), func(match []string) bool { return match[1] != "" }))
 }
 
 func (n *node) getText() string {
@@ -134,7 +125,7 @@ func compareScalars(stored, known string) similarity {
 		return equivalentScalars
 	}
 	if storedContent == knownContent {
-		return classifyMatch(stored == known || stored[0] == known[0] && isValidUnicode(stored))
+		return classifyMatch(stored == known || stored[0] == known[0] && jsonl.IsValidUnicode([]byte(stored)))
 	}
 	if storedNumber, knownNumber := parseNumber(storedContent), parseNumber(knownContent); storedNumber != nil && knownNumber != nil {
 		if storedNumber.Cmp(knownNumber) == 0 {

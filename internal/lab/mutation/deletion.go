@@ -18,7 +18,7 @@ var rangeDeletionMutations = []Mutation{
 		{"internal/jobs/range_deletion.go", `version.IsTombstone() && log.HasVersion`, `!version.IsTombstone() && log.HasVersion`},
 	}},
 	{"put-after-range-deletion-keeps-old-fields", "table", "TestDeleteRangeFollowsProgramOrder", []Edit{
-		{"internal/indexing/maintain.go", ` || s.isInDeletedRange(write.Key)`, ``},
+		{"internal/indexing/maintain.go", `s.isInDeletedRange(write.Key)`, `false`},
 	}},
 }
 

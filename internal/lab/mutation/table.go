@@ -75,7 +75,7 @@ var tableMutations = []Mutation{
 		{"table/codec.go", `found != nil {`, `found != nil && false {`},
 	}},
 	{"put-drops-unknown-fields", "table", "TestPutKeepsUnknownFields", []Edit{
-		{"internal/indexing/maintain.go", `return !c.wasReplaced && `, `return false && `},
+		{"internal/indexing/put.go", `return p.table.Values != nil && `, `return false && `},
 	}},
 	{"changed-element-drops-unknown-fields", "table", "TestPutKeepsUnknownFields", []Edit{
 		{"internal/format/recordvalue/array.go", `len(trial.keptPaths) > 0`, `false`},

@@ -1,0 +1,52 @@
+package catalog
+
+import (
+	"context"
+	"slices"
+
+	"github.com/nuvola-fleet/ledger/internal/engine"
+)
+
+// The catalog records what a writer without the table's Go type needs to know of it: StoredTable.SchemaVersion and
+// StoredIndex.Decoders. Version 0.5 drops both when it changes the catalog, so each write restores what is missing.
+
+// RecordNotation returns when the catalog has schemaVersion, or a higher one, and the decoders of d's indexes.
+func RecordNotation(ctx context.Context, e *engine.Engine, d *TableDeclaration, schemaVersion uint64) error {
+	cache := GetCatalogCache(e)
+	isRecorded := func(c *Catalog) bool {
+		table, err := c.GetTable(d) // After a drop, the fence refuses the write.
+		return err != nil || table.SchemaVersion >= schemaVersion && !slices.ContainsFunc(d.GetIndexes(), table.lacksDecoders)
+	}
+	if isRecorded(cache.Newest.Load()) {
+		return nil
+	}
+	if err := cache.registrationLock.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer cache.registrationLock.Release(1)
+	if isRecorded(cache.Newest.Load()) {
+		return nil
+	}
+	_, err := UpdateCatalog(ctx, e, func(c *Catalog) (bool, error) {
+		if isRecorded(c) {
+			return false, nil
+		}
+		table := c.Tables[d.Name]
+		table.SchemaVersion = max(table.SchemaVersion, schemaVersion)
+		for _, index := range d.GetIndexes() {
+			if table.lacksDecoders(index) {
+				table.FindIndex(index.Name).Decoders = index.Fields.GetDecoders()
+			}
+		}
+		return true, nil
+	})
+	return engine.HideUnknownOutcome(err) // The caller has not sent its own writes.
+}
+
+func (t *StoredTable) lacksDecoders(d *IndexDeclaration) bool {
+	if d.Fields.GetDecoders() == nil {
+		return false
+	}
+	stored := t.FindIndex(d.Name)
+	return stored != nil && stored.Decoders == nil && d.matchesDefinition(stored.Definition)
+}
