@@ -109,7 +109,7 @@ func (p *exportPass) writeExport(ctx context.Context, keys keyrange.Range, outpu
 func (p *exportPass) listRemovalLines(found removals) (lines []exportLine) {
 	for _, floor := range found.Floors {
 		// Without history, an import sets its own floor. The next pass has the floors above the timestamp.
-		if floor.Timestamp <= p.header.Timestamp && (p.header.History || p.header.Since != 0 && isErasure(floor)) {
+		if floor.Timestamp <= p.header.Timestamp && (p.header.History || p.header.Since != 0 && floor.Removal == head.RemovalErased) {
 			line := exportLine{Floor: encodeFloor(floor)}
 			if p.header.History && p.header.Since != 0 && floor.IsWideErasure() {
 				line.Removal = ledger.RemovalErased

@@ -81,10 +81,10 @@ type exportErasedKey struct {
 
 // exportFloor is a head.HistoryFloor. Its bounds are internal keys.
 type exportFloor struct {
-	Start     []byte       `json:"start_base64,omitempty"`
-	End       []byte       `json:"end_base64,omitempty"`
-	Timestamp uint64       `json:"timestamp"`
-	Removal   head.Removal `json:"removal,omitempty"`
+	Start     []byte             `json:"start_base64,omitempty"`
+	End       []byte             `json:"end_base64,omitempty"`
+	Timestamp uint64             `json:"timestamp"`
+	Removal   head.StoredRemoval `json:"removal,omitempty"`
 	// These are the fields of keyrange.Pattern.
 	Offset       uint64                `json:"offset,omitempty"`
 	ElementCount uint64                `json:"element_count,omitempty"`
@@ -93,15 +93,15 @@ type exportFloor struct {
 }
 
 func encodeFloor(floor head.HistoryFloor) *exportFloor {
-	pattern := floor.Pattern
-	return &exportFloor{[]byte(floor.Keys.Start), []byte(floor.Keys.End), floor.Timestamp, floor.Removal, pattern.Offset, pattern.ElementCount, []byte(pattern.Infix), pattern.Records}
+	removal, pattern := head.EncodeRemoval(floor.Removal, floor.Pattern)
+	return &exportFloor{[]byte(floor.Keys.Start), []byte(floor.Keys.End), floor.Timestamp, removal, pattern.Offset, pattern.ElementCount, []byte(pattern.Infix), pattern.Records}
 }
 
 func decodeFloor(line *exportFloor) head.HistoryFloor {
-	return head.HistoryFloor{
-		Keys: keyrange.Range{Start: string(line.Start), End: string(line.End)}, Timestamp: line.Timestamp, Removal: line.Removal,
-		Pattern: keyrange.Pattern{Offset: line.Offset, ElementCount: line.ElementCount, Infix: string(line.Infix), Records: line.Records},
-	}
+	floor := head.HistoryFloor{Keys: keyrange.Range{Start: string(line.Start), End: string(line.End)}, Timestamp: line.Timestamp}
+	pattern := keyrange.Pattern{Offset: line.Offset, ElementCount: line.ElementCount, Infix: string(line.Infix), Records: line.Records}
+	floor.Removal, floor.Pattern = head.DecodeRemoval(line.Removal, pattern, floor.Keys)
+	return floor
 }
 
 var exportFormat = &transfer.Format[exportLine]{

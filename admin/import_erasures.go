@@ -8,9 +8,6 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/jobs/removal"
 )
 
-// isErasure reports whether floor is that of an erasure that removes keys, and has not been joined with another range.
-func isErasure(floor head.HistoryFloor) bool { return floor.Removal == head.RemovalErased }
-
 func addErasedKeys(timestamps map[removal.KeyDigest]uint64, lines []exportErasedKey) {
 	for _, line := range lines {
 		var digest removal.KeyDigest
@@ -20,7 +17,7 @@ func addErasedKeys(timestamps map[removal.KeyDigest]uint64, lines []exportErased
 }
 
 func selectErasures(floors head.HistoryFloors) head.HistoryFloors {
-	return slices.DeleteFunc(slices.Clone(floors), func(floor head.HistoryFloor) bool { return !isErasure(floor) && !floor.IsJoinedErasure() })
+	return slices.DeleteFunc(slices.Clone(floors), func(floor head.HistoryFloor) bool { return floor.Removal < head.RemovalJoined })
 }
 
 // erasureFilter drops the versions that had ended at the floor of an erasure. Such an erasure

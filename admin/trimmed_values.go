@@ -67,7 +67,7 @@ func (s *partitionScan) findEarlierTrims(ctx context.Context, keys keyrange.Rang
 }
 
 func (s *partitionScan) isEarlierTrim(floor head.HistoryFloor) bool {
-	return floor.Removal == head.RemovalTrimmed && !floor.IsJoinedErasure() && floor.Timestamp != 0 && floor.Timestamp <= s.header.Since
+	return floor.Removal.IsCollectionWide() && floor.Timestamp != 0 && floor.Timestamp <= s.header.Since
 }
 
 func (s *partitionScan) hasStoredValue(ctx context.Context, values trimmedValues) (isStored bool, err error) {

@@ -11,6 +11,7 @@ import (
 	"github.com/nuvola-fleet/ledger"
 	"github.com/nuvola-fleet/ledger/internal/base/background"
 	"github.com/nuvola-fleet/ledger/internal/engine"
+	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
 	"github.com/nuvola-fleet/ledger/internal/format/tree"
 	"github.com/nuvola-fleet/ledger/internal/format/tupletext"
@@ -152,7 +153,7 @@ func (s *CollectionSearch) ListErasedPrefixes(ctx context.Context, prefix string
 	for _, segment := range segments {
 		for _, floor := range segment.View.HistoryFloors {
 			// Any other floor starts at the boundary of a merge.
-			startsAtPrefix := floor.IsJoinedErasure() || keyrange.ForPrefix(floor.Keys.Start).ContainsRange(floor.Keys)
+			startsAtPrefix := floor.Removal == head.RemovalJoined || keyrange.ForPrefix(floor.Keys.Start).ContainsRange(floor.Keys)
 			if floor.IsErasure() && startsAtPrefix && strings.HasPrefix(floor.Keys.Start, prefix) {
 				prefixes = append(prefixes, floor.Keys.Start)
 			}

@@ -61,7 +61,7 @@ func (r *Resolver) ForgetRequests(ctx context.Context, view *partition.View, par
 func (r *Resolver) ForgetFailedAttempts(ctx context.Context, view *partition.View) (*partition.View, error) {
 	ranges := []keyrange.Range{keyrange.ForPrefix(head.IndexEntryPrefix)}
 	for _, floor := range view.HistoryFloors {
-		if floor.IsErasure() {
+		if floor.Removal.ErasesKeys() {
 			ranges = append(ranges, floor.Keys)
 		}
 	}

@@ -194,10 +194,11 @@ func (e *Engine) RunUnboundedOperation(ctx context.Context, name string, run fun
 		if err := e.prepareMaintenance(ctx, name); err != nil {
 			return err
 		}
-		if err := e.resolver.Tasks.RunUntilClosed(ctx, run); err != nil || !isErasure(name) {
+		err := e.resolver.Tasks.RunUntilClosed(ctx, run)
+		if isComplete := err == nil || errors.Is(err, failure.ErrConcurrentWrite); !isComplete || !isErasure(name) {
 			return err
 		}
-		return e.resolver.Tasks.RunUntilClosed(ctx, e.resolver.Store.FinishErasure)
+		return errors.Join(err, e.resolver.Tasks.RunUntilClosed(ctx, e.resolver.Store.FinishErasure))
 	})
 }
 

@@ -100,7 +100,7 @@ func (r Reader) recheckChange(ctx context.Context, view *partition.View, change 
 		}
 	}
 	for _, floor := range view.HistoryFloors {
-		if floor.Timestamp >= change.Timestamp && floor.OverlapsRange(keyrange.ForKey(change.Key)) && (floor.Removal == head.RemovalErased || !change.IsTombstone()) {
+		if floor.Timestamp >= change.Timestamp && floor.OverlapsRange(keyrange.ForKey(change.Key)) && (floor.Removal.ErasesKeys() || !change.IsTombstone()) {
 			return &floor, nil
 		}
 	}

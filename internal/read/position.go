@@ -90,7 +90,7 @@ func (r streamReader) requireEarlierVersion(ctx context.Context, position string
 	if isAfterRead || isIntent || position == streams.GetFirstPosition(prefix, timestamp) {
 		return nil
 	}
-	if timestamp < view.HistoryFloors.GetRemovalTimestamp(position, head.RemovalErased) {
+	if timestamp < view.HistoryFloors.GetRemovalTimestamp(position, head.RemovalJoined) {
 		keys.Start = position // The erased range may start inside the stream, or an import may have returned only earlier events.
 	}
 	found, isImported, err := r.findVersion(ctx, keys, position)

@@ -139,6 +139,8 @@ type Config struct {
 	MaxResolveDelay time.Duration
 	// CompactionLeafCount is how many leaves of each tree one step of a range deletion or purge reads.
 	CompactionLeafCount int
+	// MaxErasureFloorCount is the count of erased ranges above which a head joins their history floors. It is at least 1.
+	MaxErasureFloorCount int
 	// DirectoryPageSize is the count of partitions at which a directory page splits.
 	DirectoryPageSize int
 
@@ -216,7 +218,7 @@ func NewConfig() *Config {
 		MaxResolveDelay:    time.Minute,
 		DirectoryPageSize:  2048,
 
-		CompactionLeafCount: 128,
+		CompactionLeafCount: 128, MaxErasureFloorCount: 256,
 
 		SplitRate:         0.25,
 		SplitRequestCount: 48,

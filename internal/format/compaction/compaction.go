@@ -132,7 +132,7 @@ func (s *Step) collectItems(ctx context.Context, editor *tree.Editor, piece *hea
 // includesTimes reports whether the step needs an entry or subtree that starts at timestamp and, in the history, ends by endTimestamp.
 func (s *Step) includesTimes(section tree.Section, timestamp, endTimestamp uint64) bool {
 	if len(s.deletions) == 0 {
-		return timestamp <= s.purge.MaxEndTimestamp || s.purge.Removal == head.RemovalErased && timestamp <= s.purge.MaxStatusTimestamp
+		return timestamp <= s.purge.MaxEndTimestamp || s.purge.Removal.ErasesKeys() && timestamp <= s.purge.MaxStatusTimestamp
 	}
 	return section == tree.SectionLive || slices.ContainsFunc(s.deletions, func(d head.RangeDeletion) bool { return endTimestamp >= d.Timestamp })
 }

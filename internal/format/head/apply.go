@@ -129,7 +129,7 @@ func (h *Head) ApplyRequest(ctx context.Context, r *Request, environment *Enviro
 	case KindInstallFlush, KindSplit, KindAbsorb:
 		outcome.Rejection = h.applyEdit(r, environment)
 	case KindPurge:
-		h.applyPurge(r)
+		h.applyPurge(r, environment.Settings.MaxErasureFloorCount)
 	case KindSetCoarse, KindSetFine:
 		h.Load.IsCoarse = r.Kind == KindSetCoarse
 	case KindForget:

@@ -27,7 +27,7 @@ func (h *Head) applyEdit(r *Request, environment *Environment) (rejection Reject
 	h.TreeVersion++
 	h.Load.releaseClaim()
 	h.cleanUp(edit)
-	h.recordCompaction(&edit.Compaction)
+	h.recordCompaction(&edit.Compaction, environment.Settings.MaxErasureFloorCount)
 	h.dropFlushedEntries(edit.Flushed)
 	h.addHistoryEntries(slices.Clone(edit.Displaced))
 	if r.Kind == KindSplit {

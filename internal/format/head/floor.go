@@ -22,18 +22,6 @@ type HistoryFloor struct {
 	Revision, StatusBound uint64
 }
 
-// Removal is why the versions below a floor may be missing.
-type Removal byte
-
-// Causes of a floor.
-const (
-	// RemovalNone means that the database never had them, as after a restore without history.
-	RemovalNone Removal = iota
-	// RemovalTrimmed means that a retention policy has removed them, or that the floor replaces several.
-	RemovalTrimmed
-	RemovalErased
-)
-
 // loadPattern marks the floor of NewLoadFloor. Without an Infix, it selects every key.
 var loadPattern = keyrange.Pattern{ElementCount: 1}
 
@@ -96,13 +84,15 @@ func (floors HistoryFloors) AddFloors(added ...HistoryFloor) HistoryFloors {
 	return union
 }
 
+const maxRestrictedFloorCount = 128
+
 // mergeFloors returns the floors of a head that joins two neighbors at boundary. A trimmed floor has the whole scope of its
 // purge, although only its own head has lost versions. It stays on its side, up to a limit on the floors other than erasures:
 // each merge can add one for each policy, and limitFloors joins none of them.
 func mergeFloors(lower, upper HistoryFloors, boundary string) HistoryFloors {
 	restricted := HistoryFloors(nil).AddFloors(slices.Concat(
 		lower.restrictTrimmedFloors(keyrange.Range{End: boundary}, upper), upper.restrictTrimmedFloors(keyrange.Range{Start: boundary}, lower))...)
-	if len(restricted)-restricted.countErasures() > maxFloorCount/2 || hasSalt(boundary) { // No erasure removes the bound of a floor.
+	if len(restricted)-restricted.countErasures() > maxRestrictedFloorCount || hasSalt(boundary) { // No erasure removes the bound of a floor.
 		return lower.AddFloors(upper...)
 	}
 	return restricted
@@ -112,7 +102,7 @@ func mergeFloors(lower, upper HistoryFloors, boundary string) HistoryFloors {
 func (floors HistoryFloors) restrictTrimmedFloors(keys keyrange.Range, neighborFloors HistoryFloors) (restricted []HistoryFloor) {
 	for _, floor := range floors {
 		isImplied := slices.ContainsFunc(neighborFloors, func(other HistoryFloor) bool { return other.ImpliesFloor(floor) })
-		if floor.Removal == RemovalTrimmed && !floor.IsErasure() && !isImplied && floor.Keys.OverlapsRange(keys) {
+		if floor.Removal.IsCollectionWide() && !isImplied && floor.Keys.OverlapsRange(keys) {
 			floor.Keys = floor.Keys.IntersectRange(keys)
 		}
 		restricted = append(restricted, floor)
@@ -194,14 +184,18 @@ func (h *Head) RaiseHistoryFloors(floors HistoryFloors) {
 }
 
 func putHistoryFloor(e *codec.Encoder, floor HistoryFloor) {
+	removal, pattern := EncodeRemoval(floor.Removal, floor.Pattern)
 	e.PutRange(floor.Keys)
-	PutPattern(e, floor.Pattern)
+	PutPattern(e, pattern)
 	e.PutUint(floor.Timestamp)
-	e.PutByte(byte(floor.Removal))
+	e.PutByte(byte(removal))
 	e.PutUint(floor.Revision)
 	e.PutUint(floor.StatusBound)
 }
 
 func getHistoryFloor(d *codec.Decoder) HistoryFloor {
-	return HistoryFloor{d.GetRange(), GetPattern(d), d.GetUint(), Removal(d.GetByte()), d.GetUint(), d.GetUint()}
+	floor := HistoryFloor{Keys: d.GetRange(), Pattern: GetPattern(d), Timestamp: d.GetUint()}
+	floor.Removal, floor.Pattern = DecodeRemoval(StoredRemoval(d.GetByte()), floor.Pattern, floor.Keys)
+	floor.Revision, floor.StatusBound = d.GetUint(), d.GetUint()
+	return floor
 }

@@ -17,17 +17,18 @@ import (
 const (
 	// fullFingerprint matches every key.
 	fullFingerprint = math.MaxUint64
-	// A head has up to maxFloorCount floors of erasures, and up to maxFingerprintCount of them in one index.
-	maxFloorCount       = 256
+	// A head has up to maxFingerprintCount floors of erasures in one index.
 	maxFingerprintCount = 8
 )
 
-func (f HistoryFloor) getFingerprint() uint64 {
-	if f.Pattern.Infix != "" {
+func getFingerprint(pattern keyrange.Pattern) uint64 {
+	if pattern.Infix != "" {
 		return 0
 	}
-	return f.Pattern.Offset
+	return pattern.Offset
 }
+
+func (f HistoryFloor) getFingerprint() uint64 { return getFingerprint(f.Pattern) }
 
 // IsErasure reports whether f hides only erased records, keys and ranges. In an index, a floor
 // without a fingerprint may also stand for the entries of records that were not erased.
@@ -35,14 +36,9 @@ func (f HistoryFloor) IsErasure() bool {
 	return f.getFingerprint() != 0 || f.Removal == RemovalErased && !strings.HasPrefix(f.Keys.Start, IndexEntryPrefix)
 }
 
-// IsJoinedErasure reports whether f replaces the floors of several erased ranges, and covers the keys between them too.
-func (f HistoryFloor) IsJoinedErasure() bool {
-	return f.Removal == RemovalTrimmed && f.getFingerprint() != 0
-}
-
 // IsWideErasure reports whether f is the floor of an erasure, and may also cover keys that have kept their versions.
 func (f HistoryFloor) IsWideErasure() bool {
-	return f.IsJoinedErasure() || f.Removal == RemovalErased && strings.HasPrefix(f.Keys.Start, IndexEntryPrefix)
+	return f.Removal == RemovalJoined || f.Removal == RemovalErased && strings.HasPrefix(f.Keys.Start, IndexEntryPrefix)
 }
 
 // FillFingerprint returns the floor that applies once all keys of f have lost their ended versions, whether erased or not.
@@ -90,10 +86,10 @@ func (f HistoryFloor) mayHideEntries(keys keyrange.Range) bool {
 
 // markTrimmedAsErased gives an erasure a floor for the versions of its keys that were trimmed before it. An
 // earlier export may have those, and the next increment passes the floor on. No further state becomes unreadable.
-func (floors HistoryFloors) markTrimmedAsErased(purge Purge) HistoryFloors {
+func (floors HistoryFloors) markTrimmedAsErased(purge Purge, maxFloorCount int) HistoryFloors {
 	var marked []HistoryFloor
 	for _, floor := range floors {
-		if purge.Removal == RemovalErased && !purge.OmitsFloor && floor.Removal == RemovalTrimmed && !floor.IsErasure() && slices.ContainsFunc(purge.Ranges, floor.OverlapsRange) {
+		if purge.Removal == RemovalErased && !purge.OmitsFloor && floor.Removal.IsCollectionWide() && slices.ContainsFunc(purge.Ranges, floor.OverlapsRange) {
 			marked = append(marked, HistoryFloor{
 				Keys: floor.Keys.IntersectRange(purge.Scope), Pattern: floor.Pattern, Timestamp: min(floor.Timestamp, purge.MaxEndTimestamp), Removal: RemovalErased,
 			})
@@ -105,12 +101,12 @@ func (floors HistoryFloors) markTrimmedAsErased(purge Purge) HistoryFloors {
 		}
 		marked = marked[:1]
 	}
-	return floors.AddFloors(marked...).limitFloors()
+	return floors.AddFloors(marked...).limitFloors(maxFloorCount)
 }
 
-// limitFloors joins neighboring erasures until the limits on their count hold. It joins no other floors, because that would
+// limitFloors joins neighboring erasures until maxFloorCount and maxFingerprintCount hold. It joins no other floors, because that would
 // hide the history of the keys between two policies. Their count follows that of the policies, tables and indexes.
-func (floors HistoryFloors) limitFloors() HistoryFloors {
+func (floors HistoryFloors) limitFloors(maxFloorCount int) HistoryFloors {
 	for {
 		first, second, found := floors.findOldestFingerprints()
 		if !found && floors.countErasures() <= maxFloorCount {
@@ -166,9 +162,9 @@ func (floors HistoryFloors) findClosestNeighbors() (first, second int) {
 	return first, second
 }
 
-// joinFloor returns a floor that covers the erasures f and other, and the keys between them. Those were not erased, so it is RemovalTrimmed.
+// joinFloor returns a floor that covers the erasures f and other, and the keys between them.
 func (f HistoryFloor) joinFloor(other HistoryFloor) HistoryFloor {
-	joined := HistoryFloor{Keys: f.Keys.ExtendRange(other.Keys), Removal: RemovalTrimmed}.RaiseFloor(f).RaiseFloor(other)
+	joined := HistoryFloor{Keys: f.Keys.ExtendRange(other.Keys), Removal: RemovalJoined}.RaiseFloor(f).RaiseFloor(other)
 	if f.Keys == other.Keys && f.getFingerprint() != 0 && other.getFingerprint() != 0 {
 		joined.Removal, joined.Pattern.Offset = min(f.Removal, other.Removal), f.getFingerprint()|other.getFingerprint()
 	} else {

@@ -8,6 +8,8 @@ import (
 	"github.com/nuvola-fleet/ledger/tuple"
 )
 
+const maxFloorCount = 256
+
 func TestJoinedFloorsCoverTheirErasuresAndNoOtherTenant(t *testing.T) {
 	const erasureCount = 2 * maxFloorCount
 	getErasedKeys := func(index int) keyrange.Range {
@@ -16,7 +18,7 @@ func TestJoinedFloorsCoverTheirErasuresAndNoOtherTenant(t *testing.T) {
 	trimmed := HistoryFloor{Keys: keyrange.ForPrefix("kc/10-sessions"), Timestamp: 1, Removal: RemovalTrimmed}
 	floors := HistoryFloors{trimmed}
 	for index := range erasureCount {
-		floors = floors.AddFloors(HistoryFloor{Keys: getErasedKeys(index), Timestamp: uint64(index + 2), Removal: RemovalErased}).limitFloors()
+		floors = floors.AddFloors(HistoryFloor{Keys: getErasedKeys(index), Timestamp: uint64(index + 2), Removal: RemovalErased}).limitFloors(maxFloorCount)
 	}
 	for index := range erasureCount {
 		if timestamp := floors.GetMinTimestamp(getErasedKeys(index), FloorFilter{}); timestamp < uint64(index+2) {
@@ -41,7 +43,7 @@ func TestFingerprintsAreBoundedAndHideEveryErasedEntry(t *testing.T) {
 	for index := range erasureCount {
 		purge := Purge{Ranges: keyrange.Set{keyrange.ForKey(getPrefix(index) + values.EncodeKey("record"))}}
 		purge.SetEntryFingerprint()
-		floors = floors.AddFloors(HistoryFloor{Keys: keyrange.ForPrefix(indexPrefix), Pattern: purge.Pattern, Timestamp: uint64(index + 1), Removal: RemovalErased}).limitFloors()
+		floors = floors.AddFloors(HistoryFloor{Keys: keyrange.ForPrefix(indexPrefix), Pattern: purge.Pattern, Timestamp: uint64(index + 1), Removal: RemovalErased}).limitFloors(maxFloorCount)
 	}
 	affectedCount := 0
 	for index := range erasureCount {

@@ -9,7 +9,7 @@ import (
 
 // Each absorbed head has a floor of one policy, at a timestamp of its own.
 func TestSuccessiveMergesLimitTrimmedFloorCount(t *testing.T) {
-	const headCount, maxCount = 1000, maxFloorCount/2 + 1
+	const headCount, maxCount = 1000, maxRestrictedFloorCount + 1
 	var floors HistoryFloors
 	for index := range uint64(headCount) {
 		boundary, floor := fmt.Sprintf("k%04d", index), HistoryFloor{Keys: keyrange.ForPrefix("k"), Timestamp: headCount - index, Removal: RemovalTrimmed}

@@ -17,7 +17,7 @@ func TestErasureAboveManyPoliciesSortsFloorsOnce(t *testing.T) {
 	}
 	scope := keyrange.ForPrefix("korg/")
 	purge := Purge{Scope: scope, Ranges: []keyrange.Range{scope}, Removal: RemovalErased, MaxEndTimestamp: policyCount}
-	if count := testing.AllocsPerRun(1, func() { marked = floors.markTrimmedAsErased(purge) }); count > policyCount {
+	if count := testing.AllocsPerRun(1, func() { marked = floors.markTrimmedAsErased(purge, maxFloorCount) }); count > policyCount {
 		t.Errorf("allocation count=%v, expected at most %d", count, policyCount)
 	}
 	for _, floor := range floors {

@@ -69,15 +69,15 @@ func (h *Head) HasPurge(id uint64) bool {
 }
 
 // applyPurge adds the task of a KindPurge and records its result.
-func (h *Head) applyPurge(r *Request) {
+func (h *Head) applyPurge(r *Request, maxFloorCount int) {
 	h.addResult(Result{RequestID: r.ID, BaseRevision: r.BaseRevision})
 	h.Purges = slices.Concat(h.Purges, restrictPurges([]Purge{r.Edit.Purge}, h.Keys))
-	h.HistoryFloors = h.HistoryFloors.markTrimmedAsErased(r.Edit.Purge)
+	h.HistoryFloors = h.HistoryFloors.markTrimmedAsErased(r.Edit.Purge, maxFloorCount)
 	if floor := r.Edit.Compaction.Floor; floor.Timestamp != 0 {
 		h.RaiseHistoryFloors(HistoryFloors{floor})
-		h.HistoryFloors = h.HistoryFloors.limitFloors()
+		h.HistoryFloors = h.HistoryFloors.limitFloors(maxFloorCount)
 	}
-	if r.Edit.Purge.Removal == RemovalErased {
+	if r.Edit.Purge.Removal.ErasesKeys() {
 		h.recordPurgeClock(r.Edit.Purge.ID)
 		h.Load.Separators = nil
 	}
@@ -90,7 +90,7 @@ func (h *Head) forgetRequests(r *Request, wallTime uint64) {
 }
 
 // recordCompaction applies c. Between two tree versions both lists only grow at their ends, so its indexes are valid.
-func (h *Head) recordCompaction(c *Compaction) {
+func (h *Head) recordCompaction(c *Compaction, maxFloorCount int) {
 	if count := min(c.DeletionCount, uint64(len(h.RangeDeletions))); count > 0 {
 		var unfinished RangeDeletions
 		for _, d := range h.RangeDeletions[:count] {
@@ -110,10 +110,10 @@ func (h *Head) recordCompaction(c *Compaction) {
 			unfinished = restrictPurges([]Purge{purge}, keyrange.Range{Start: GetKeyOfBound(c.Cursor)})
 		}
 		h.Purges = slices.Concat(h.Purges[:number-1], h.Purges[number:], unfinished) // The purges take turns.
-		h.HistoryFloors = h.HistoryFloors.AddFloors(c.Floor).limitFloors()
-		if c.Floor.Removal == RemovalTrimmed {
+		h.HistoryFloors = h.HistoryFloors.AddFloors(c.Floor).limitFloors(maxFloorCount)
+		if c.Floor.Removal.IsCollectionWide() {
 			for _, purge := range h.Purges { // A pending erasure no longer finds the trimmed versions.
-				h.HistoryFloors = h.HistoryFloors.markTrimmedAsErased(purge)
+				h.HistoryFloors = h.HistoryFloors.markTrimmedAsErased(purge, maxFloorCount)
 			}
 		}
 		h.MaxPurgedTimestamp = max(h.MaxPurgedTimestamp, c.MaxPurgedTimestamp)
@@ -211,28 +211,31 @@ func getPurgedRange(d *codec.Decoder) keyrange.Range {
 }
 
 // omitsFloorBit encodes Purge.OmitsFloor in the byte of its Removal.
-const omitsFloorBit Removal = 1 << 7
+const omitsFloorBit StoredRemoval = 1 << 7
 
 // PutPurge appends purge.
 func PutPurge(e *codec.Encoder, purge Purge) {
 	e.PutUint(purge.ID)
 	codec.PutList(e, purge.Ranges, putPurgedRange)
-	PutPattern(e, purge.Pattern)
+	removal, pattern := EncodeRemoval(purge.Removal, purge.Pattern)
+	PutPattern(e, pattern)
 	e.PutUint(purge.MaxTimestamp)
 	e.PutUint(purge.MaxEndTimestamp)
 	e.PutUint(purge.MaxStatusTimestamp)
 	if purge.OmitsFloor {
-		purge.Removal |= omitsFloorBit
+		removal |= omitsFloorBit
 	}
-	e.PutByte(byte(purge.Removal))
+	e.PutByte(byte(removal))
 	e.PutRange(purge.Scope)
 	e.PutString(purge.Cursor)
 }
 
 // GetPurge reads what PutPurge wrote.
 func GetPurge(d *codec.Decoder) Purge {
-	purge := Purge{d.GetUint(), codec.GetList(d, getPurgedRange), GetPattern(d), d.GetUint(), d.GetUint(), d.GetUint(), Removal(d.GetByte()), d.GetRange(), false, d.GetString()}
-	purge.Removal, purge.OmitsFloor = purge.Removal&^omitsFloorBit, purge.Removal&omitsFloorBit != 0
+	purge := Purge{ID: d.GetUint(), Ranges: codec.GetList(d, getPurgedRange), Pattern: GetPattern(d), MaxTimestamp: d.GetUint(), MaxEndTimestamp: d.GetUint(), MaxStatusTimestamp: d.GetUint()}
+	removal := StoredRemoval(d.GetByte())
+	purge.Scope, purge.Cursor, purge.OmitsFloor = d.GetRange(), d.GetString(), removal&omitsFloorBit != 0
+	purge.Removal, purge.Pattern = DecodeRemoval(removal&^omitsFloorBit, purge.Pattern, purge.Scope)
 	return purge
 }
 

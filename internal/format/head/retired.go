@@ -134,7 +134,7 @@ func RemoveSalt(start string) string {
 // FindDerivedPrefix returns the prefix of start that may be from a key that p destroys, or "" if
 // that is hardly longer than what the floor of p keeps. A separator is a common prefix and one more byte.
 func (p *Purge) FindDerivedPrefix(start string) string {
-	if p.Removal != RemovalErased || start == "" || !p.Pattern.MatchesKey(start) {
+	if !p.Removal.ErasesKeys() || start == "" || !p.Pattern.MatchesKey(start) {
 		return ""
 	}
 	separator := RemoveSalt(start)

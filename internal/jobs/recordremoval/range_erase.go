@@ -215,7 +215,7 @@ func (c *entryCollector) listTrimmedIndexPurges(indexes []*catalog.BoundIndex) (
 	for _, index := range indexes {
 		var timestamp uint64
 		for _, floor := range c.floors {
-			if floor.Removal == head.RemovalTrimmed && !floor.IsErasure() && floor.OverlapsRange(c.selectTableKeys(index.Table)) {
+			if floor.Removal == head.RemovalTrimmed && floor.OverlapsRange(c.selectTableKeys(index.Table)) {
 				timestamp = max(timestamp, floor.Timestamp)
 			}
 		}

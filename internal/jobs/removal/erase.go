@@ -104,14 +104,25 @@ func (r Remover) EraseInternalKeys(ctx context.Context, keys ...string) error {
 	return r.EraseVersions(ctx, []head.Purge{NewStubPurge(commit.Timestamp, keys...)})
 }
 
-// EraseVersions returns when no stored object has a version that the purges select, and no
-// read can return one. Each stage is complete before the next starts, so a repetition
-// can still derive the keys of a stage from the versions of a later one.
+// EraseVersions is the one routine of every erasure and drop, in a primary and in a standby. It returns when no stored object has
+// a version that the purges select, and no read can return one. Each stage is complete before the next
+// starts, so a repetition can still derive the keys of a stage from the versions of a later one.
 func (r Remover) EraseVersions(ctx context.Context, stages ...[]head.Purge) error {
+	if err := r.RunErasure(ctx, stages...); !errors.Is(err, failure.ErrVersionedBucket) {
+		return err
+	}
+	return nil // The job must complete. Its operation reports the bucket.
+}
+
+// RunErasure is EraseVersions for a caller without a job. It returns ErrVersionedBucket if only old object versions remain.
+func (r Remover) RunErasure(ctx context.Context, stages ...[]head.Purge) error {
 	if err := r.eraseStages(ctx, stages); err != nil {
 		return err
 	}
-	return r.eraseStartKeys(ctx, slices.Concat(stages...))
+	if err := r.eraseStartKeys(ctx, slices.Concat(stages...)); err != nil {
+		return err
+	}
+	return r.partitions.Store.FinishErasure(ctx)
 }
 
 func (r Remover) eraseStages(ctx context.Context, stages [][]head.Purge) (err error) {

@@ -35,7 +35,7 @@ var planners = map[jobs.Kind]Planner{}
 // RegisterPlanner is jobs.RegisterHandler for a kind that RunRemoval runs.
 func RegisterPlanner(kind jobs.Kind, planner Planner) {
 	planners[kind] = planner
-	jobs.RegisterHandler(kind, jobs.Handler{Resume: runPlan, CleanUp: EraseDefinition})
+	jobs.RegisterHandler(kind, jobs.Handler{Resume: runPlan, CleanUp: finishPlan})
 }
 
 // Result is the stored result of a Plan.
@@ -62,18 +62,22 @@ func RunRemoval(ctx context.Context, e *engine.Engine, request jobs.Request) err
 	if !request.Kind.IsErasure() {
 		name = "delete_parent"
 	}
-	var result Result
-	err := e.RunUnboundedOperation(ctx, name, func(ctx context.Context) error {
-		record, err := jobs.RunJob(ctx, e, request, runPlan)
-		if err != nil {
-			return err
-		}
-		return json.Unmarshal(record.Result, &result)
+	return e.RunUnboundedOperation(ctx, name, func(ctx context.Context) error {
+		_, err := jobs.RunJob(ctx, e, request, runPlan)
+		return err
 	})
-	if result.RewrittenCount > 0 {
-		return errors.Join(fmt.Errorf("%w: job %q is complete, and has kept the later values of %d keys; remove those with a new job ID", failure.ErrConcurrentWrite, request.ID, result.RewrittenCount), err)
+}
+
+// finishPlan is a jobs.Handler.CleanUp, so every call that finds the job complete reports the values that it has kept.
+func finishPlan(ctx context.Context, e *engine.Engine, record jobs.Record) error {
+	if err := EraseDefinition(ctx, e, record); err != nil {
+		return err
 	}
-	return err
+	var result Result
+	if err := json.Unmarshal(record.Result, &result); err != nil || result.RewrittenCount == 0 {
+		return err
+	}
+	return fmt.Errorf("%w: job %q is complete, and has kept the later values of %d keys; remove those with a new job ID", failure.ErrConcurrentWrite, record.ID, result.RewrittenCount)
 }
 
 // runPlan is a jobs.Runner.
@@ -147,7 +151,7 @@ func RepeatScan(scan func() error) (err error) {
 // Those contain keys, so every erasure that destroys keys includes it.
 func NewJobPurge(timestamp uint64) head.Purge {
 	keys := jobs.GetUnfinishedKeys()
-	return head.Purge{Ranges: keyrange.Set{keys}, Scope: keys, Removal: head.RemovalTrimmed, MaxTimestamp: timestamp, MaxEndTimestamp: timestamp}
+	return head.Purge{Ranges: keyrange.Set{keys}, Scope: keys, Removal: head.RemovalJobCleanup, MaxTimestamp: timestamp, MaxEndTimestamp: timestamp}
 }
 
 // EraseDefinition is a jobs.Handler.CleanUp that leaves only the digest of an erased scope.

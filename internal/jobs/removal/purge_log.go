@@ -59,7 +59,9 @@ func (r Remover) unlogErasures(ctx context.Context, purges []head.Purge) (err er
 
 // ReadPurgeLog creates the log if it is missing, and returns its entries. It first removes those of expired that may name erased keys.
 func (r Remover) ReadPurgeLog(ctx context.Context, expired []head.Purge) ([]head.Purge, error) {
-	erasures := slices.DeleteFunc(slices.Clone(expired), func(purge head.Purge) bool { return purge.Removal == head.RemovalTrimmed })
+	erasures := slices.DeleteFunc(slices.Clone(expired), func(purge head.Purge) bool {
+		return purge.Removal == head.RemovalTrimmed || purge.Removal == head.RemovalJobCleanup
+	})
 	return r.updatePurgeLog(ctx, func(logged []head.Purge) []head.Purge {
 		return append([]head.Purge{{}}, omitPurges(logged[min(len(logged), 1):], erasures)...)
 	})

@@ -25,7 +25,7 @@ func (r Remover) settleCommits(ctx context.Context, purges []head.Purge) error {
 	searched, erasesKeys := keys, slices.ContainsFunc(purges, erasesKeys)
 	var scopes keyrange.Set
 	for _, purge := range purges {
-		if purge.Removal == head.RemovalErased {
+		if purge.Removal.ErasesKeys() {
 			scopes = keyrange.NewSet(append(scopes, purge.Scope)...)
 		}
 		if timestamp = max(timestamp, purge.MaxEndTimestamp); purge.MaxStatusTimestamp != 0 {
@@ -62,7 +62,7 @@ func (r Remover) settleCommits(ctx context.Context, purges []head.Purge) error {
 		}
 		// The purge of an interrupted erasure may list keys that its repetition can no longer derive.
 		if err == nil && slices.ContainsFunc(view.Head.Purges, func(purge head.Purge) bool {
-			return purge.Removal == head.RemovalErased && scopes.OverlapsRange(purge.Scope)
+			return purge.Removal.ErasesKeys() && scopes.OverlapsRange(purge.Scope)
 		}) {
 			view, err = r.FinishCompaction(ctx, view)
 		}
@@ -116,7 +116,7 @@ func (r Remover) findUncommittedAttempts(ctx context.Context, view *partition.Vi
 	})
 }
 
-func erasesKeys(purge head.Purge) bool { return purge.Removal == head.RemovalErased }
+func erasesKeys(purge head.Purge) bool { return purge.Removal.ErasesKeys() }
 
 // resolveIntents waits for the attempts of intents, as the youngest transaction would, and resolves them in key's head.
 func (r Remover) resolveIntents(ctx context.Context, view *partition.View, key string, intents []head.Intent) (*partition.View, error) {

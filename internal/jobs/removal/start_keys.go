@@ -2,9 +2,11 @@ package removal
 
 import (
 	"context"
+	"errors"
 	"slices"
 
 	"github.com/nuvola-fleet/ledger/internal/base/background"
+	"github.com/nuvola-fleet/ledger/internal/base/failure"
 	"github.com/nuvola-fleet/ledger/internal/format/codec"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
@@ -16,9 +18,16 @@ import (
 
 // eraseStartKeys follows purges. It merges the partitions whose start keys are derived from destroyed keys, and erases those start keys.
 func (r Remover) eraseStartKeys(ctx context.Context, purges []head.Purge) error {
-	purges = slices.DeleteFunc(slices.Clone(purges), func(purge head.Purge) bool { return purge.Removal != head.RemovalErased })
-	if len(purges) == 0 || !r.partitions.Directory.Format.HasFormat(codec.Format3) { // Version 0.4 compatibility: it cannot read a retired head.
+	purges = slices.DeleteFunc(slices.Clone(purges), func(purge head.Purge) bool { return !purge.Removal.ErasesKeys() })
+	if len(purges) == 0 {
 		return nil
+	}
+	// The cached marker may precede the finalization.
+	switch err := r.runStep(ctx, func(ctx context.Context) error { return r.partitions.Directory.Format.RequireFormat(ctx, codec.Format3) }); {
+	case errors.Is(err, failure.ErrUpgradePending): // Version 0.4 compatibility: it cannot read a retired head.
+		return nil
+	case err != nil:
+		return err
 	}
 	sweeper := sweep.NewSweeper(r.partitions, maxSweptObjectCount)
 	nearby, err := sweeper.ListNearbyStarts(ctx, getAllRanges(purges))
@@ -74,7 +83,7 @@ func (r Remover) SelectErasedStarts(ctx context.Context, starts []string) ([]str
 				return nil, err
 			}
 			for _, floor := range view.HistoryFloors {
-				if floor.Removal == head.RemovalErased || floor.IsErasure() {
+				if floor.Removal.ErasesKeys() {
 					purges = append(purges, head.Purge{Ranges: keyrange.Set{floor.Keys}, Scope: floor.Keys, Pattern: floor.Pattern, Removal: head.RemovalErased})
 				}
 			}

@@ -104,7 +104,7 @@ func stopEarlierWriters(ctx context.Context, t *catalog.BoundTable, e *engine.En
 	return settleIntents(ctx, e, t.GetAllKeys())
 }
 
-// removeRecords deletes the records of t and trims all their versions, for as long as checkCatalog accepts the catalog.
+// removeRecords deletes the records of t and destroys all their versions, for as long as checkCatalog accepts the catalog.
 func removeRecords(ctx context.Context, t *catalog.BoundTable, e *engine.Engine, checkCatalog func(*catalog.Catalog) error) error {
 	remover := removal.NewRemover(e)
 	check := func(run *engine.Run) error {
@@ -135,7 +135,7 @@ func removeRecords(ctx context.Context, t *catalog.BoundTable, e *engine.Engine,
 func newDropPurge(l catalog.Layout, timestamp uint64) head.Purge {
 	keys := l.GetAllKeys()
 	return head.Purge{
-		Ranges: keyrange.Set{keys}, Scope: keys, Pattern: l.GetPattern(), Removal: head.RemovalTrimmed,
+		Ranges: keyrange.Set{keys}, Scope: keys, Pattern: l.GetPattern(), Removal: head.RemovalDropped,
 		MaxTimestamp: timestamp, MaxEndTimestamp: timestamp, MaxStatusTimestamp: timestamp,
 	}
 }

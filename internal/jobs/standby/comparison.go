@@ -12,7 +12,6 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
 	"github.com/nuvola-fleet/ledger/internal/format/tree"
-	"github.com/nuvola-fleet/ledger/internal/jobs"
 	"github.com/nuvola-fleet/ledger/internal/partition"
 	"github.com/nuvola-fleet/ledger/internal/read"
 )
@@ -33,7 +32,7 @@ func (c *capture) selectComparedKeys(ctx context.Context, keys keyrange.Range, i
 			return keyrange.Set{keys}, err
 		}
 		purge.ID, purge.Ranges, purge.MaxStatusTimestamp = id^xxhash.Sum64String(keys.Start+keys.End), purge.Ranges.IntersectRange(keys), 0
-		if purge.Removal != head.RemovalTrimmed || purge.MaxEndTimestamp > c.since {
+		if !purge.Removal.IsCollectionWide() || purge.MaxEndTimestamp > c.since {
 			compared = append(compared, purge.Ranges...)
 		} else if len(purge.Ranges) > 0 && c.runs[purge.ID] == nil {
 			if err := c.addRequest(ctx, &head.Request{Kind: head.KindPurge, Edit: &head.Edit{Purge: purge}}); err != nil {
@@ -192,8 +191,7 @@ func (c *capture) stageRemovals(ctx context.Context, keys keyrange.Range, parts 
 		}) {
 			continue
 		}
-		// Each erasure trims its own job.
-		if floor.Removal == head.RemovalTrimmed && !floor.IsErasure() && floor.Timestamp > c.since && !jobs.GetUnfinishedKeys().ContainsRange(floor.Keys) {
+		if floor.Removal == head.RemovalTrimmed && floor.Timestamp > c.since {
 			c.partitions.Settings.Logger.WarnContext(ctx, "ledger: a retention policy has removed versions before the standby copied them; its history starts at the floor",
 				"checkpoint", c.since, "floor", floor.Timestamp)
 		}

@@ -105,7 +105,7 @@ func (r *Replica) runPurges(ctx context.Context, purges []head.Purge) error {
 func (r *Replica) removeVersions(ctx context.Context, purges []head.Purge, erase func(context.Context, []head.Purge) error) error {
 	var trims, erasures []head.Purge
 	for _, purge := range purges {
-		if purge.Removal == head.RemovalTrimmed && !(head.HistoryFloor{Pattern: purge.Pattern}).IsErasure() {
+		if purge.Removal == head.RemovalTrimmed {
 			trims = append(trims, purge)
 		} else {
 			erasures = append(erasures, purge)

@@ -66,7 +66,7 @@ var removalMutations = []Mutation{
 		{"internal/read/floor.go", `entry.Timestamp != 0`, `true`},
 	}},
 	{"erasure-ignores-trimmed-versions", "internal/format/head", "TestErasureRaisesFloorForPreviouslyTrimmedVersions", []Edit{
-		{"internal/format/head/purge.go", `h.HistoryFloors = h.HistoryFloors.markTrimmedAsErased(r.Edit.Purge)`, ``},
+		{"internal/format/head/purge.go", `h.HistoryFloors = h.HistoryFloors.markTrimmedAsErased(r.Edit.Purge, maxFloorCount)`, ``},
 	}},
 	{"feed-delivers-erased-value", removalTests, "TestFeedDropsBufferedChangesThatWereErased", []Edit{
 		{"internal/feed/removals.go", `slices.ContainsFunc(f.bufferedReads,`, `slices.ContainsFunc(f.bufferedReads[:0],`},
@@ -238,7 +238,7 @@ var removalMutations = []Mutation{
 		{"internal/transfer/streams.go", `gap != "" && gap != stored.Gap`, `gap != "" && false`},
 	}},
 	{"erasure-keeps-start-keys", removalTests, "TestErasureLeavesNoIdentifierInStartKeyOrObjectName", []Edit{
-		{"internal/format/head/retired.go", `p.Removal != RemovalErased ||`, `true ||`},
+		{"internal/format/head/retired.go", `!p.Removal.ErasesKeys() ||`, `true ||`},
 	}},
 	{"restore-keeps-erased-start-keys", removalTests, "TestRestoreReturnsNoErasedStartKey", []Edit{
 		{"admin/backup_plan.go", `p.Parts[index].StartsPartition = false`, ``},
