@@ -54,7 +54,7 @@ func TestCommittedAppendOfFrozenHeadStaysVisibleToAppenders(t *testing.T) {
 func TestPurgeFromBeforeMergeIsSentAgain(t *testing.T) {
 	lower, upper := NewHead(keyrange.Range{Start: "k", End: "kb"}), NewHead(keyrange.Range{Start: "kb"})
 	request := &Request{Kind: KindPurge, ID: 1, BaseRevision: 1, RoutingKey: "k", Edit: &Edit{Purge: Purge{Ranges: keyrange.Set{{Start: "k"}}}}}
-	lower.ApplyRequest(t.Context(), request, &Environment{})
+	lower.ApplyRequest(t.Context(), request, &Environment{Settings: config.NewConfig()})
 	if outcome := absorbInto(lower, upper).FindOutcome(request); outcome.Code != CodeBelowWatermark {
 		t.Errorf("code=%d, expected CodeBelowWatermark", outcome.Code)
 	}
