@@ -163,7 +163,7 @@ func (s *partitionScan) scanVersions(ctx context.Context, keys keyrange.Range) e
 			switch {
 			case s.header.History:
 				s.encodeVersion(last)
-			case !last.IsTombstone() || s.header.Since == 0 && streams.IsExpiry(&last):
+			case !last.IsTombstone() || s.header.Since == 0 && streams.IsExpiry(&last) && (!streams.IsMarkerKey(last.Key) || lastValue.Key != last.Key):
 				s.encodeErr = cmp.Or(s.encodeErr, encodeCurrent(last))
 			default:
 				s.encodeErr = cmp.Or(s.encodeErr, encodeCurrent(tree.Entry{}))

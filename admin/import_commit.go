@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"slices"
 	"strconv"
 
 	"github.com/nuvola-fleet/ledger/internal/base/failure"
@@ -14,6 +15,7 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/format/tree"
 	"github.com/nuvola-fleet/ledger/internal/jobs"
 	"github.com/nuvola-fleet/ledger/internal/jobs/removal"
+	"github.com/nuvola-fleet/ledger/internal/read"
 	"github.com/nuvola-fleet/ledger/internal/transfer"
 	"github.com/nuvola-fleet/ledger/internal/txn"
 )
@@ -47,6 +49,9 @@ func (j *importJob) commitRecords(ctx context.Context, e *engine.Engine, spool *
 	request := jobs.Request{
 		ID: j.options.JobID, Kind: jobs.KindImport, Scope: spool.scope, Description: fmt.Sprint(j.recordCount, " records"),
 		InputDigest: fmt.Sprintf("%d:%x", windowVersion, j.digest), KeepsRawImports: !j.options.Overwrite, PrepareStart: c.checkConflicts,
+	}
+	if spool.streams.HasOrdinaryMarkerKey() {
+		request.InputDigest += ":all keys" // The progress of version 0.5 counts a spool without such keys.
 	}
 	err = e.RunUnboundedOperation(ctx, "import", func(ctx context.Context) error {
 		_, err := jobs.RunJob(ctx, e, request, func(ctx context.Context, job *jobs.Job) (json.RawMessage, error) {
@@ -93,7 +98,7 @@ func (c *committer) commitSpool(ctx context.Context, job *jobs.Job) (err error) 
 		return err
 	}
 	if c.resumedCount = c.storedCount; c.storedCount == 0 {
-		if err := cmp.Or(c.announceLegacyValues(ctx), c.commitGaps(ctx, job)); err != nil {
+		if err := cmp.Or(c.announceLegacyValues(ctx), c.commitAmbiguousDeletions(ctx, job), c.commitGaps(ctx, job)); err != nil {
 			return err
 		}
 	}
@@ -192,4 +197,32 @@ func (c *committer) commitGaps(ctx context.Context, job *jobs.Job) error {
 	}
 	writes, err := c.streams.ListGapWrites(ctx, c.engine.GetReader(), keys, timestamp)
 	return cmp.Or(err, transfer.CommitMarkers(ctx, job, writes))
+}
+
+// commitAmbiguousDeletions commits those of c.ambiguousDeletions whose keys have a value. It may be repeated.
+func (c *committer) commitAmbiguousDeletions(ctx context.Context, job *jobs.Job) error {
+	conflicts := &conflictChecker{job: job, log: job.NewBatchLog()}
+	for deletions := range slices.Chunk(c.ambiguousDeletions, windowBatcher.MaxCount) {
+		keys := make([]string, len(deletions))
+		for index := range deletions {
+			keys[index] = deletions[index].Key
+		}
+		_, err := job.RunBatch(ctx, func(batch *jobs.Batch) error {
+			stored, err := batch.Transaction.GetEntries(read.WithoutValues(batch.Context), keys...)
+			var records []tree.Entry
+			for index := range stored {
+				if !stored[index].IsTombstone() {
+					records = append(records, deletions[index])
+				}
+			}
+			if err != nil || len(records) == 0 {
+				return err
+			}
+			return c.writeRecords(batch, conflicts, records)
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }

@@ -7,7 +7,6 @@ import (
 	"strings"
 
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
-	"github.com/nuvola-fleet/ledger/internal/format/streams"
 	"github.com/nuvola-fleet/ledger/internal/format/tree"
 	"github.com/nuvola-fleet/ledger/internal/partition/bulk"
 	"github.com/nuvola-fleet/ledger/internal/read"
@@ -31,6 +30,8 @@ type importSpool struct {
 	// scope has all keys of sorter and streams.
 	scope           keyrange.Set
 	hasLegacyValues bool
+	// ambiguousDeletions may be markers, and so are not in sorter. Each deletes an ordinary key if that has a value in the database.
+	ambiguousDeletions []tree.Entry
 }
 
 // fillSpool reads the input for the last time.
@@ -42,6 +43,10 @@ func (j *importJob) fillSpool(ctx context.Context, spool *importSpool) error {
 			spool.streams.AddRecord(record)
 			record, isWritten := convertForExistingDatabase(record)
 			if !isWritten {
+				return nil
+			}
+			if spool.streams.MayBeMarker(&record) {
+				spool.ambiguousDeletions = append(spool.ambiguousDeletions, tree.Entry{Key: strings.Clone(record.Key), Flags: record.Flags})
 				return nil
 			}
 			if ranges = append(ranges, keyrange.ForKey(strings.Clone(record.Key))); len(ranges) == 32*maxScopeRangeCount {
@@ -63,7 +68,7 @@ func convertForExistingDatabase(record tree.Entry) (_ tree.Entry, isWritten bool
 		return tree.Entry{Key: read.GetDeletedLegacyKey(record.Key), Flags: tree.FlagLegacyInsert}, true
 	}
 	concernsSource := isJobKey(record.Key) || strings.HasPrefix(record.Key, legacyProgressPrefix) || record.IsTombstone() && txn.IsRecordKey(record.Key) || txn.IsRefusal(record)
-	return record, !concernsSource && record.Flags&flagDeletesNothing == 0 && !streams.IsMarkerKey(record.Key)
+	return record, !concernsSource && record.Flags&flagDeletesNothing == 0
 }
 
 // coarsenRanges covers ranges with at most maxScopeRangeCount. It keeps the gaps whose bounds differ earliest, which lie between tenants or tables.

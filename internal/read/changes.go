@@ -35,8 +35,17 @@ func (r Reader) VisitChanges(ctx context.Context, view *partition.View, scan Cha
 		return "", err
 	}
 	head.SortEntries(committed)
+	var lastValueKey string
+	var markerErr error
 	w := &versionWalk{rangeWalk: rangeWalk{session: s, visit: func(entry tree.Entry) bool {
-		return entry.Timestamp <= scan.After || streams.IsMarkerKey(entry.Key) || visit(entry)
+		if !entry.IsTombstone() {
+			lastValueKey = entry.Key
+		}
+		isSkipped := entry.Timestamp <= scan.After
+		if !isSkipped && streams.MayBeMarker(&entry) && entry.Key != lastValueKey {
+			isSkipped, markerErr = r.checkValueIsAbsent(ctx, view, entry.Key, entry.Timestamp-1)
+		}
+		return markerErr == nil && (isSkipped || visit(entry))
 	}}}
 	w.deletions = s.getDeletions(p)
 	for keys, isDeleted := range keyrange.NewSet(listDeletedRanges(w.deletions, scan.After)...).DivideRange(scan.Keys) {
@@ -48,10 +57,17 @@ func (r Reader) VisitChanges(ctx context.Context, view *partition.View, scan Cha
 		sources.addEntries(tree.SelectEntries(committed, keys))
 		err := w.visitKeys(sources.streams)
 		if sources.closeScanners(); err != nil || w.isDone {
-			return w.rest.Keys.Start, err
+			return w.rest.Keys.Start, cmp.Or(err, markerErr)
 		}
 	}
 	return "", nil
+}
+
+// checkValueIsAbsent reports whether key has neither a value nor a stub at timestamp, among the stored versions of view.
+func (r Reader) checkValueIsAbsent(ctx context.Context, view *partition.View, key string, timestamp uint64) (bool, error) {
+	r.AcceptsErasures = true
+	version, err := r.findVisibleVersion(ctx, view, key, nil, NewSnapshot(timestamp))
+	return version.IsTombstone(), err
 }
 
 // RecheckChanges reads the current heads of changes. It makes a stub of each change whose value has been erased. For

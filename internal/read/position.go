@@ -39,6 +39,9 @@ func (r streamReader) checkPosition(ctx context.Context, scan Scan) error {
 		return nil
 	}
 	prefix, timestamp, _ := head.ParseAppendKey(position)
+	if r.precedesErasedRange(position) {
+		return newSkippedAppendsError(timestamp)
+	}
 	value, hasValue, err := r.findValue(ctx, position)
 	if err != nil || hasValue && isOriginalEvent(&value) {
 		return err
@@ -53,9 +56,21 @@ func (r streamReader) checkPosition(ctx context.Context, scan Scan) error {
 	// A put can hide the last gap of raw appends. An import that returns all of them writes the position too.
 	isHiddenByPut := hasValue && expiryTimestamp > value.Timestamp && strings.HasPrefix(prefix, keyrange.UserNamespace)
 	if err == nil && (later.GapTimestamp > scan.AcknowledgedGapTimestamp || isHiddenByPut) {
-		err = fmt.Errorf("%w: appends after the position at timestamp %d have been removed; list again without After", failure.ErrHistoryUnavailable, timestamp)
+		err = newSkippedAppendsError(timestamp)
 	}
 	return err
+}
+
+func newSkippedAppendsError(timestamp uint64) error {
+	return fmt.Errorf("%w: appends after the position at timestamp %d have been removed; list again without After", failure.ErrHistoryUnavailable, timestamp)
+}
+
+// precedesErasedRange reports whether an erasure has started between position and a later append. Versions up to 0.5 have left no marker there.
+func (r streamReader) precedesErasedRange(position string) bool {
+	prefix := streams.GetPrefix(position)
+	return slices.ContainsFunc(r.pin.view.HistoryFloors, func(floor head.HistoryFloor) bool {
+		return floor.Keys.Start > position && floor.IsErasure() && floor.Keys.Start < streams.GetFirstPosition(prefix, floor.Timestamp)
+	})
 }
 
 // findValue returns the stored value at position, after the committed intents that have replaced or deleted it.
@@ -98,11 +113,32 @@ func (r streamReader) requireEarlierVersion(ctx context.Context, position string
 		// A tenant export of version 0.4 can have an earlier event, and lack the expiries between that and the next value.
 		found, _, err = r.findVersion(ctx, keyrange.Range{Start: position, End: keys.End}, position)
 	}
-	if err == nil && !found {
+	if err != nil || found {
+		return err
+	}
+	isAppend, err := r.mayHaveBeenAppend(ctx, position)
+	if err == nil && isAppend {
 		err = fmt.Errorf("%w: the append at timestamp %d has been removed or is of another database, and later ones may be missing; list again without After",
 			failure.ErrHistoryUnavailable, timestamp)
 	}
 	return err
+}
+
+// mayHaveBeenAppend reports whether position, which has no version, may have been that of an append. An application may choose an ordinary key of that shape.
+func (r streamReader) mayHaveBeenAppend(ctx context.Context, position string) (isPossible bool, _ error) {
+	prefix, timestamp, _ := head.ParseAppendKey(position)
+	if !strings.HasPrefix(prefix, keyrange.UserNamespace) || timestamp <= r.pin.view.HistoryFloors.GetRemovalTimestamp(position, head.RemovalNone) {
+		return true, nil
+	}
+	err := r.visitVersions(ctx, streams.GetKeys(prefix), 1, func(version tree.Entry) bool {
+		_, appendTimestamp, _ := head.ParseAppendKey(version.Key)
+		isPossible = appendTimestamp == version.Timestamp
+		return !isPossible
+	})
+	if err != nil || isPossible {
+		return true, err
+	}
+	return r.session.reader.checkForeignAppends(ctx, timestamp)
 }
 
 // findVersion reports whether keys has a version at or below position, and whether an import has written the first version in keys.

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/nuvola-fleet/ledger/internal/engine"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
 	"github.com/nuvola-fleet/ledger/internal/format/streams"
@@ -25,6 +26,8 @@ type StreamImport struct {
 	MayLackGaps bool
 
 	streams map[string]*exportedStream
+	// ordinaryKeys have the shape of a marker's key, and a value in the export.
+	ordinaryKeys map[string]bool
 }
 
 // exportedStream has the records of one stream. lastPosition is the highest of them.
@@ -42,7 +45,11 @@ func (s *StreamImport) AddRecord(record tree.Entry) {
 		return
 	}
 	if s.streams == nil {
-		s.streams = map[string]*exportedStream{}
+		s.streams, s.ordinaryKeys = map[string]*exportedStream{}, map[string]bool{}
+	}
+	if position != record.Key && (!record.IsTombstone() || s.ordinaryKeys[record.Key]) {
+		s.ordinaryKeys[strings.Clone(record.Key)] = true
+		return
 	}
 	exported := cmp.Or(s.streams[streams.GetPrefix(position)], &exportedStream{})
 	exported.AddVersion(tree.Entry{Key: record.Key, Timestamp: max(record.Timestamp, 1), Flags: record.Flags})
@@ -54,11 +61,19 @@ func (s *StreamImport) AddRecord(record tree.Entry) {
 	}
 }
 
+// MayBeMarker reports whether record, which AddRecord has taken, is a marker or cancels one, as far as the export shows.
+func (s *StreamImport) MayBeMarker(record *tree.Entry) bool {
+	return streams.MayBeMarker(record) && !s.ordinaryKeys[record.Key]
+}
+
+// HasOrdinaryMarkerKey reports whether the export has a value at a key with the shape of a marker's.
+func (s *StreamImport) HasOrdinaryMarkerKey() bool { return len(s.ordinaryKeys) > 0 }
+
 // GetKeys returns the keys of the exported streams.
 func (s *StreamImport) GetKeys() keyrange.Set {
 	var ranges []keyrange.Range
 	for prefix := range s.streams {
-		ranges = append(ranges, keyrange.Range{Start: streams.GetFirstPosition(prefix, 0), End: streams.GetFirstPosition(prefix, head.MaxTimestamp)})
+		ranges = append(ranges, streams.GetKeys(prefix))
 	}
 	return keyrange.NewSet(ranges...)
 }
@@ -153,14 +168,26 @@ func CommitMarkers(ctx context.Context, job *jobs.Job, writes []head.Write) erro
 	for chunk := range slices.Chunk(writes, maxWriteCount) {
 		_, err := job.RunBatch(ctx, func(batch *jobs.Batch) error {
 			batch.LogVersions(false)
-			for _, write := range chunk {
-				batch.Transaction.AddWrite(write)
-			}
-			return nil
+			return WriteMarkers(batch.Run, chunk...)
 		})
 		if err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// WriteMarkers adds writes to run, except those whose key the application has given a value.
+func WriteMarkers(run *engine.Run, writes ...head.Write) error {
+	keys := make([]string, len(writes))
+	for index, write := range writes {
+		keys[index] = write.Key
+	}
+	stored, err := run.Transaction.GetEntries(read.WithoutValues(run.Context), keys...)
+	for index := range stored {
+		if stored[index].IsTombstone() {
+			run.Transaction.AddWrite(writes[index])
+		}
+	}
+	return err
 }

@@ -23,6 +23,8 @@ type Step struct {
 	liveKeys, historyKeys keyrange.Set
 	// lastStream is the prefix of the last stream of which the step keeps a tombstone.
 	lastStream string
+	// lastValueKey is the key of the last value that the purge has reached.
+	lastValueKey string
 
 	// Result and ReleasedValues, the external values that no version references any more, are set by EditTrees.
 	Result         head.Compaction

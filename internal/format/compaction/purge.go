@@ -36,6 +36,9 @@ func (s *Step) removeItems(ctx context.Context, editor *tree.Editor, piece *head
 			s.removeCommitRecord(current, &rewrites[current.section])
 			continue
 		}
+		if !current.IsTombstone() {
+			s.lastValueKey = current.key
+		}
 		successor, isKnown := s.findSuccessor(items, index)
 		switch {
 		case !isKnown:
@@ -109,7 +112,7 @@ func (s *Step) raiseFloor(floor head.HistoryFloor) {
 // that no deletion follows, the last expiry of a stream, or else its first deletion. Call it in the order of the items.
 func (s *Step) startsStream(items []item) bool {
 	key, prefix := items[0].key, streams.GetPrefix(items[0].key)
-	if s.purge.Removal != head.RemovalTrimmed || !items[0].IsTombstone() || streams.GetPosition(key) == "" {
+	if s.purge.Removal != head.RemovalTrimmed || !items[0].IsTombstone() || streams.GetPosition(key) == "" || streams.IsMarkerKey(key) && key == s.lastValueKey {
 		return false
 	}
 	isExpiry := items[0].Flags&head.FlagExpired != 0

@@ -147,14 +147,20 @@ func GetKeyOfBound(bound string) string {
 	return string(key)
 }
 
-// ParseAppendKey is the inverse of GetAppendKey.
+// ParseAppendKey is the inverse of GetAppendKey. It also accepts the key of a marker of package streams.
 func ParseAppendKey(key string) (prefix string, timestamp uint64, isAppend bool) {
 	length := len(key) - AppendSuffixSize
 	if length < 0 || key[length:length+len(appendMarker)] != appendMarker {
 		return "", 0, false
 	}
-	timestamp, err := strconv.ParseUint(key[length+1:length+17], 16, 64)
-	return key[:length], timestamp, err == nil
+	const markerDigitOffset = AppendSuffixSize - 3
+	for offset := 1; offset < AppendSuffixSize; offset++ {
+		if digit := key[length+offset]; (digit < '0' || digit > '9') && (digit < 'a' || digit > 'v' || digit > 'f' && offset != markerDigitOffset) {
+			return "", 0, false
+		}
+	}
+	timestamp, _ = strconv.ParseUint(key[length+1:length+17], 16, 64) // It has 16 digits.
+	return key[:length], timestamp, true
 }
 
 // RecordExpiry keeps MaxExpiredTimestamp current for a new version.

@@ -7,12 +7,16 @@
 //
 // A gap is the tombstone of an append that has expired or awaits its erasure, unless a value follows it. So is a marker:
 // the tombstone with which an import records a gap of another database. Trimming and exports keep the last gap of each stream.
+//
+// An application may choose a key that has the shape of a marker's. A marker's key never has a value, so a tombstone is
+// a marker, or the deletion that cancels one, only if no value of its key precedes it.
 package streams
 
 import (
 	"strings"
 
 	"github.com/nuvola-fleet/ledger/internal/format/head"
+	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
 	"github.com/nuvola-fleet/ledger/internal/format/tree"
 )
 
@@ -29,17 +33,13 @@ func GetMarkerKey(position string) string { return replaceDigit(position, eventD
 
 // GetPosition returns the position of the event or marker with key, or "" if key is neither.
 func GetPosition(key string) string {
-	prefix, _, isAppend := head.ParseAppendKey(key)
-	if !isAppend {
+	if _, _, isAppend := head.ParseAppendKey(key); !isAppend {
 		return ""
 	}
-	if position := replaceDigit(key, markerDigits, eventDigits); strings.Trim(position[len(prefix)+1:], eventDigits) == "" {
-		return position
-	}
-	return ""
+	return replaceDigit(key, markerDigits, eventDigits)
 }
 
-// IsMarkerKey reports whether key is a result of GetMarkerKey.
+// IsMarkerKey reports whether key can be a result of GetMarkerKey. It is an ordinary key if it has had a value.
 func IsMarkerKey(key string) bool {
 	position := GetPosition(key)
 	return position != "" && position != key
@@ -67,4 +67,25 @@ func GetFirstPosition(prefix string, timestamp uint64) string {
 // IsExpiry reports whether version is a marker or the tombstone of an expired append.
 func IsExpiry(version *tree.Entry) bool {
 	return version.Flags&head.FlagExpired != 0 && GetPosition(version.Key) != ""
+}
+
+// MayBeMarker reports whether version is a marker or cancels one, unless a value of its key precedes it.
+func MayBeMarker(version *tree.Entry) bool { return version.IsTombstone() && IsMarkerKey(version.Key) }
+
+// ListDividedStreams returns the keys at or above bound of each stream that may have keys below it too.
+func ListDividedStreams(bound string) (ranges []keyrange.Range) {
+	for length := range len(bound) {
+		if bound[length] != '@' {
+			continue
+		}
+		if keys := GetKeys(bound[:length]); keys.Start < bound && bound < keys.End {
+			ranges = append(ranges, keyrange.Range{Start: bound, End: keys.End})
+		}
+	}
+	return ranges
+}
+
+// GetKeys returns the range that has the events and the markers of the stream of prefix.
+func GetKeys(prefix string) keyrange.Range {
+	return keyrange.Range{Start: GetFirstPosition(prefix, 0), End: GetFirstPosition(prefix, head.MaxTimestamp)}
 }

@@ -21,6 +21,8 @@ type Summary struct {
 	// newest is the last version added. gapTimestamp is the commit of the gap at its key, or 0.
 	newest       tree.Entry
 	gapTimestamp uint64
+	// isOrdinaryKey means that the key of newest has the shape of a marker's, and has had a value.
+	isOrdinaryKey bool
 	// values has the current values among the events of the transaction that appended the last of them.
 	values []tree.Entry
 }
@@ -30,7 +32,10 @@ func (s *Summary) AddVersion(version tree.Entry) {
 	if version.Key != s.newest.Key {
 		s.FinishKey()
 	}
+	s.isOrdinaryKey = s.isOrdinaryKey || !version.IsTombstone() && IsMarkerKey(version.Key)
 	switch s.newest = version; {
+	case s.isOrdinaryKey:
+		s.gapTimestamp = 0
 	case IsExpiry(&version) || head.IsErasureTombstone(&version):
 		s.gapTimestamp = version.Timestamp
 	case !version.IsTombstone() || IsMarkerKey(version.Key): // A deletion cancels only a marker.
@@ -41,7 +46,7 @@ func (s *Summary) AddVersion(version tree.Entry) {
 // FinishKey makes s describe all versions that were added.
 func (s *Summary) FinishKey() {
 	newest, gapTimestamp, position := s.newest, s.gapTimestamp, GetPosition(s.newest.Key)
-	s.newest, s.gapTimestamp = tree.Entry{}, 0
+	s.newest, s.gapTimestamp, s.isOrdinaryKey = tree.Entry{}, 0, false
 	isLaterValue := func(value tree.Entry) bool { return value.Key == position && value.Timestamp > gapTimestamp }
 	if position == "" || position != newest.Key && (gapTimestamp == 0 || slices.ContainsFunc(s.values, isLaterValue)) {
 		return

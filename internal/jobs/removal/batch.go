@@ -9,6 +9,7 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
 	"github.com/nuvola-fleet/ledger/internal/format/tree"
 	"github.com/nuvola-fleet/ledger/internal/read"
+	"github.com/nuvola-fleet/ledger/internal/transfer"
 	"github.com/nuvola-fleet/ledger/internal/txn"
 )
 
@@ -27,6 +28,8 @@ type Batch struct {
 	// selectedRanges has one range for each sequence of values up to cutoff. isRangeOpen means that no later value follows the last one.
 	selectedRanges []keyrange.Range
 	isRangeOpen    bool
+	// markers follow the deletion of selectedRanges, which may contain their keys.
+	markers []head.Write
 }
 
 // keepLaterValue reports whether value is above the cutoff, and then notes its key.
@@ -54,12 +57,13 @@ func (b *Batch) DeleteValue(value tree.Entry, lastKey string) (isDeleted bool) {
 // HasRoom reports whether the transaction can delete another range.
 func (b *Batch) HasRoom() bool { return len(b.selectedRanges)+len(b.Keys) <= txn.MaxDeletedRangeCount }
 
-func (b *Batch) deleteSelectedRanges() {
+func (b *Batch) deleteSelectedRanges() error {
 	for _, selected := range b.selectedRanges {
 		for _, keys := range b.Keys.IntersectRange(selected) {
 			b.Transaction.DeleteRange(head.DeletedRange{Keys: keys, IncludesRecords: b.isErasure})
 		}
 	}
+	return transfer.WriteMarkers(b.Run, b.markers...)
 }
 
 // countRewrittenKeys counts the later values that may be derived from one up to the cutoff.

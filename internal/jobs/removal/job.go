@@ -126,7 +126,9 @@ func (p Plan) prepareTransaction(ctx context.Context, reached progress, cutoff u
 		if err := deleteValues(batch); err != nil {
 			return err
 		}
-		batch.deleteSelectedRanges()
+		if err := batch.deleteSelectedRanges(); err != nil {
+			return err
+		}
 		rewrittenCount, err := batch.countRewrittenKeys()
 		if err != nil {
 			return err

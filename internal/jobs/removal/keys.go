@@ -29,6 +29,9 @@ func init() {
 	RegisterPlanner(jobs.KindEraseRange, func(e *engine.Engine, job jobs.Definition) Plan {
 		r, keys := NewRemover(e), job.Scope.GetSpan()
 		return Plan{job.Scope, withoutPreparation(r.deleteRangePart), func(ctx context.Context, cutoff, endTimestamp uint64) error {
+			if err := r.renewMarkers(ctx, keys, endTimestamp); err != nil {
+				return err
+			}
 			purge := NewKeyPurge(endTimestamp, keys, keys)
 			purge.MaxTimestamp = cutoff
 			return r.EraseVersions(ctx, []head.Purge{purge, NewJobPurge(endTimestamp)})
@@ -80,9 +83,13 @@ func (r Remover) deleteRangePart(batch *Batch) error {
 	// No value is above the cutoff in the job's start, so that reads none.
 	if batch.cutoff == head.MaxTimestamp {
 		part, err := r.selectFirstPartitions(batch.Context, keys)
+		if err != nil {
+			return err
+		}
 		if batch.selectedRanges = []keyrange.Range{part}; part != keys {
 			batch.NextKey = part.End
 		}
+		batch.markers, err = listDeletionMarkers(batch.Run, part)
 		return err
 	}
 	values, err := batch.Transaction.GetRange(batch.Context, read.Scan{Keys: keys, Limit: maxRangeBatchCount + 1, IncludesRecords: true, OmitsValues: true})

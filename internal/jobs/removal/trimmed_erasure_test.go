@@ -11,6 +11,7 @@ import (
 	"github.com/nuvola-fleet/ledger"
 	"github.com/nuvola-fleet/ledger/admin"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
+	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
 	"github.com/nuvola-fleet/ledger/internal/lab/jobtest"
 	"github.com/nuvola-fleet/ledger/ledgertest"
 )
@@ -43,15 +44,15 @@ func hasErasureFloor(t *testing.T, export []byte) bool {
 	for text := range bytes.Lines(export) {
 		var line struct {
 			Floor struct {
-				Removal   head.Removal `json:"removal"`
-				Start     []byte       `json:"start_base64"`
-				Timestamp uint64       `json:"timestamp"`
+				Removal   head.StoredRemoval `json:"removal"`
+				Start     []byte             `json:"start_base64"`
+				Timestamp uint64             `json:"timestamp"`
 			} `json:"ledger_history_floor"`
 		}
 		if err := json.Unmarshal(text, &line); err != nil {
 			t.Fatal(err)
 		}
-		if line.Floor.Removal == head.RemovalErased && line.Floor.Timestamp != 0 && bytes.Contains(line.Floor.Start, []byte("acme")) {
+		if erased, _ := head.EncodeRemoval(head.RemovalErased, keyrange.Pattern{}); line.Floor.Removal == erased && line.Floor.Timestamp != 0 && bytes.Contains(line.Floor.Start, []byte("acme")) {
 			return true
 		}
 	}
