@@ -93,6 +93,10 @@ func TestFailedReadOfClosureIsRepeatedOnCurrentState(t *testing.T) {
 			return nil
 		})
 		position := strings.Replace(caller.listPage(ledger.Query{Prefix: "b/other/"}, "").Entries[0].Key, "other", "log", 1)
+		caller.commitTransaction(func(tx *ledger.Tx) error {
+			tx.AppendValue("b/log/", []byte("later event"))
+			return nil
+		})
 		var runCount int
 		_, err := caller.RunTransaction(c.t.Context(), func(tx *ledger.Tx) error {
 			runCount++
