@@ -23,7 +23,9 @@ func (r Remover) eraseStartKeys(ctx context.Context, purges []head.Purge) error 
 		return nil
 	}
 	// The cached marker may precede the finalization.
-	switch err := r.runStep(ctx, func(ctx context.Context) error { return r.partitions.Directory.Format.RequireFormat(ctx, codec.Format3) }); {
+	switch err := r.runStep(ctx, func(ctx context.Context) error {
+		return r.partitions.Directory.Format.RequireFormat(ctx, codec.Format3)
+	}); {
 	case errors.Is(err, failure.ErrUpgradePending): // Version 0.4 compatibility: it cannot read a retired head.
 		return nil
 	case err != nil:
