@@ -176,6 +176,9 @@ func (j *backupJob) startPass(ctx context.Context, passIndex int) (start passSta
 	if err == nil {
 		start.Lineage, err = loadEncodedLineage(ctx, j.engine)
 	}
+	if err == nil {
+		start.State, err = loadEncodedState(ctx, j.engine)
+	}
 	return start, err
 }
 

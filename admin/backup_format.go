@@ -32,6 +32,8 @@ type passStart struct {
 	IsContinuation bool `json:"is_continuation,omitempty"`
 	// Lineage is the encoded directory.Lineage of the database.
 	Lineage []byte `json:"lineage_base64,omitempty"`
+	// State is the encoded inherit.State of the database. Version 0.5 stores none.
+	State []byte `json:"state_base64,omitempty"`
 }
 
 // exportedPart is the export of one part in one pass.

@@ -98,6 +98,9 @@ func (j *exportJob) writePass(ctx context.Context, output io.Writer) (isOvertake
 		if pass.encodedLineage, err = loadEncodedLineage(ctx, j.engine); err != nil {
 			return err
 		}
+		if pass.encodedState, err = loadEncodedState(ctx, j.engine); err != nil {
+			return err
+		}
 		pass.deletesNothing = !header.History && header.Since == 0
 		pass.isContinuation, pass.repeatedKeys = j.hasPass, j.incompleteKeys
 		trailer, incompleteKeys, err := pass.writeExport(ctx, header.getKeys(), output)

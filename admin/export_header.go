@@ -15,6 +15,7 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/engine"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
 	"github.com/nuvola-fleet/ledger/internal/jobs/removal"
+	"github.com/nuvola-fleet/ledger/internal/jobs/standby"
 	"github.com/nuvola-fleet/ledger/internal/partition"
 	"github.com/nuvola-fleet/ledger/internal/partition/directory"
 	"github.com/nuvola-fleet/ledger/internal/storeio"
@@ -45,11 +46,23 @@ func (h *exportHeader) getOrigin() (origin directory.Origin) {
 func loadEncodedLineage(ctx context.Context, e *engine.Engine) ([]byte, error) {
 	partitions := e.GetReader().Partitions
 	lineage, err := directory.LoadLineage(ctx, partitions.Store, partitions.Directory.Names)
+	if err == nil && partitions.Directory.Standby != nil {
+		var checkpoint directory.Checkpoint
+		if checkpoint, err = directory.LoadCheckpoint(ctx, partitions.Store, partitions.Directory.Names); err == nil {
+			lineage, err = directory.LoadLineageFrom(ctx, partitions.Store, partitions.Directory.Names, directory.Origin{DatabaseID: checkpoint.Primary, Timestamp: checkpoint.Timestamp})
+		}
+	}
 	if errors.Is(err, ledger.ErrCorrupt) {
 		partitions.Settings.Logger.WarnContext(ctx, "ledger: the list of this database's ancestors is damaged; a database restored from this export or backup will refuse feed cursors of the omitted ancestors", "error", err)
 		err = nil
 	}
 	return directory.EncodeLineage(lineage), err
+}
+
+// loadEncodedState must follow the choice of the copy's timestamp.
+func loadEncodedState(ctx context.Context, e *engine.Engine) ([]byte, error) {
+	state, err := standby.LoadSourceState(ctx, e)
+	return state.EncodeState(), err
 }
 
 // createHeader chooses the timestamp of a pass, and records it in the database.

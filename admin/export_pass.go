@@ -3,6 +3,7 @@ package admin
 import (
 	"cmp"
 	"context"
+	"encoding/base64"
 	"fmt"
 	"io"
 	"slices"
@@ -29,8 +30,8 @@ type exportPass struct {
 	legacyImports read.LegacyImports
 	erasedKeys    []exportErasedKey
 	progress      *progressCounter
-	// encodedLineage is set in an export. A backup has it in passStart.
-	encodedLineage []byte
+	// encodedLineage and encodedState are set in an export. A backup has them in passStart.
+	encodedLineage, encodedState []byte
 	// repeatedKeys were incomplete in the previous pass, so this one replaces them.
 	repeatedKeys []string
 	// isContinuation means that the previous pass of this call was overtaken.
@@ -85,6 +86,9 @@ func (p *exportPass) writeExport(ctx context.Context, keys keyrange.Range, outpu
 	}
 	ranges, foundByRange := transfer.CutRange(keys, starts), make([]removals, len(starts))
 	firstLine := &exportLine{Header: &p.header, ValueBase64: p.encodedLineage}
+	if p.encodedState != nil {
+		firstLine.Value = new(base64.StdEncoding.EncodeToString(p.encodedState))
+	}
 	if !p.header.History && p.header.Since == 0 {
 		firstLine.Removal = ledger.RemovalGap
 	}

@@ -166,8 +166,8 @@ func exportDatabase(t testing.TB, db *ledger.DB, options admin.ExportOptions) st
 	return output.String()
 }
 
-// databaseIDPattern matches the ID and the lineage in a header. Its group has the fields between them.
-var databaseIDPattern = regexp.MustCompile(`,"database_id":"[0-9a-f]{16}"([^}]*})(?:,"value_base64":"[^"]*")?`)
+// databaseIDPattern matches the ID, the inherited state and the lineage in a header. Its group has the fields between them.
+var databaseIDPattern = regexp.MustCompile(`,"database_id":"[0-9a-f]{16}"([^}]*})(?:,"value(?:_base64)?":"[^"]*")*`)
 
 // removeDatabaseID makes the exports of a database and of its restored copy comparable.
 func removeDatabaseID(export string) string { return databaseIDPattern.ReplaceAllString(export, "$1") }

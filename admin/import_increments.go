@@ -219,7 +219,10 @@ func (m *incrementMerger) mergeRecords(readEarlier recordSource, wallTime uint64
 	if err := checkContinuation(earlier.onlyHeader, m.bounds.onlyHeader); err != nil {
 		return historyBounds{}, fmt.Errorf("%s: %w: %w", m.name, ledger.ErrInvalidArgument, err)
 	}
-	return historyBounds{floors: earlier.floors.AddFloors(m.bounds.floors...), timestamp: m.bounds.timestamp, onlyHeader: m.bounds.onlyHeader, lineage: m.bounds.lineage}, nil
+	return historyBounds{
+		floors: earlier.floors.AddFloors(m.bounds.floors...), maxPurgedTimestamp: max(earlier.maxPurgedTimestamp, m.bounds.maxPurgedTimestamp),
+		timestamp: m.bounds.timestamp, onlyHeader: m.bounds.onlyHeader, lineage: m.bounds.lineage, state: m.bounds.state,
+	}, nil
 }
 
 // checkContinuation fails if changes may be missing between two exports. They may overlap.

@@ -1,6 +1,8 @@
 package admin
 
 import (
+	"cmp"
+	"encoding/base64"
 	"fmt"
 	"io"
 	"time"
@@ -8,6 +10,7 @@ import (
 	"github.com/nuvola-fleet/ledger"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/format/tree"
+	"github.com/nuvola-fleet/ledger/internal/jobs/inherit"
 	"github.com/nuvola-fleet/ledger/internal/jobs/removal"
 	"github.com/nuvola-fleet/ledger/internal/partition/bulk"
 	"github.com/nuvola-fleet/ledger/internal/partition/directory"
@@ -28,8 +31,11 @@ type historyBounds struct {
 	replaced   []head.HistoryFloor
 	erasedKeys []exportErasedKey
 	trimmed    []trimmedValues
-	// lineage is that of the database of the last export.
+	// lineage and state are those of the database of the last export.
 	lineage directory.Lineage
+	state   inherit.State
+	// maxPurgedTimestamp is at or above that of each value that the erasures of floors have removed.
+	maxPurgedTimestamp uint64
 	// replacesWideErasures means that replaced has all keys that may have lost a version under a floor with IsWideErasure.
 	replacesWideErasures bool
 	// continues means that an increment must follow. lineCount counts the lines that are not blank.
@@ -91,7 +97,7 @@ func (p *inputParser) parseLine(line *exportLine) error {
 		if header := line.Header; line.Removal == "" && header.Version > 1 && !header.History && header.Since == 0 { // Version 0.1 had no retention.
 			p.possibleGap = &possibleGap{}
 		}
-		return p.parseHeader(line.Header, line.ValueBase64)
+		return cmp.Or(p.parseHeader(line.Header, line.ValueBase64), p.parseState(line.Value))
 	case line.Trailer != nil:
 		err := p.markPossibleGap(tree.Entry{})
 		p.header, p.possibleGap = nil, nil
@@ -134,6 +140,20 @@ func (p *inputParser) parseHeader(header *exportHeader, encodedLineage []byte) (
 	}
 	p.header, p.bounds.timestamp = header, max(p.bounds.timestamp, header.Timestamp)
 	return checkExportTimestamp(header.Timestamp)
+}
+
+func (p *inputParser) parseState(text *string) error {
+	if text == nil {
+		return nil
+	}
+	encoded, err := base64.StdEncoding.DecodeString(*text)
+	if err == nil {
+		p.bounds.state, err = inherit.DecodeState(encoded)
+	}
+	if err != nil {
+		return fmt.Errorf("%w: value beside ledger_export is not the settings of a database: %s", ledger.ErrInvalidArgument, err.Error())
+	}
+	return nil
 }
 
 // checkExportTimestamp is the only limit on the timestamps of an export. Export and import both apply it.

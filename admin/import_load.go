@@ -9,6 +9,7 @@ import (
 
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
 	"github.com/nuvola-fleet/ledger/internal/format/tree"
+	"github.com/nuvola-fleet/ledger/internal/jobs/inherit"
 	"github.com/nuvola-fleet/ledger/internal/jobs/load"
 	"github.com/nuvola-fleet/ledger/internal/partition/bulk"
 )
@@ -19,11 +20,19 @@ func (j *importJob) loadDatabase(ctx context.Context, job *load.Job) (starts []s
 		job.Origin, job.Ancestors = j.bounds.onlyHeader.getOrigin(), j.bounds.lineage
 		job.Origin.Timestamp = j.bounds.timestamp // An export without a database ID has one too.
 	}
+	state := inherit.State{ClockLags: j.bounds.state.ClockLags} // They describe the timestamps, which every load keeps.
+	if j.isWholeDatabase() {
+		state = j.bounds.state
+	}
+	if err := state.PrepareLoad(ctx, &job.Load); err != nil {
+		return nil, nil, err
+	}
 	starts = []string{keyrange.IdempotencyNamespace, keyrange.UserNamespace, keyrange.TableNamespace}
 	result, err = json.Marshal(importResult{j.recordCount})
 	return starts, result, cmp.Or(err, job.WritePartitions(ctx, starts, func(writers []*bulk.Writer) error {
 		for _, writer := range writers {
 			writer.SetHistoryBounds(j.bounds.floors, j.bounds.timestamp)
+			writer.RaisePurgedTimestamp(j.bounds.maxPurgedTimestamp)
 		}
 		progress := newProgressCounter(j.options.OnProgress, "records imported", j.recordCount)
 		var previous tree.Entry

@@ -14,6 +14,8 @@ import (
 
 	"github.com/nuvola-fleet/ledger"
 	"github.com/nuvola-fleet/ledger/admin"
+	"github.com/nuvola-fleet/ledger/internal/engine"
+	"github.com/nuvola-fleet/ledger/internal/jobs/inherit"
 	"github.com/nuvola-fleet/ledger/internal/lab/jobtest"
 	"github.com/nuvola-fleet/ledger/ledgertest"
 	"github.com/nuvola-fleet/ledger/objectstore"
@@ -161,8 +163,10 @@ func TestIncrementReadsOnlyChangedNodes(t *testing.T) {
 		chain.options.Since = mustPutValue(t, writer, "00001", nil).Timestamp
 		mustPutValue(t, writer, "12345", nil)
 		exporter := database.OpenInstance()
-		if report := chain.addExport(t, exporter.DB); report.RecordCount != 1 || exporter.GetRequestCounts().GetCount > maxGetCount {
-			t.Fatalf("report=%+v requests=%+v, expected 1 record for at most %d GETs", report, exporter.GetRequestCounts(), maxGetCount)
+		report, requests := chain.addExport(t, exporter.DB), exporter.GetRequestCounts()
+		mustSucceed(t, getError(inherit.LoadState(t.Context(), engine.UnwrapHandle(exporter.DB).GetReader().Partitions, nil)))
+		if stateGetCount := exporter.GetRequestCounts().GetCount - requests.GetCount; report.RecordCount != 1 || requests.GetCount-stateGetCount > maxGetCount {
+			t.Fatalf("report=%+v requests=%+v, expected 1 record for at most %d GETs beside the %d of the inherited state", report, requests, maxGetCount, stateGetCount)
 		}
 	})
 }

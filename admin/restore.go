@@ -9,10 +9,12 @@ import (
 
 	"github.com/nuvola-fleet/ledger"
 	"github.com/nuvola-fleet/ledger/internal/jobs"
+	"github.com/nuvola-fleet/ledger/internal/jobs/inherit"
 	"github.com/nuvola-fleet/ledger/internal/jobs/load"
 	"github.com/nuvola-fleet/ledger/internal/jobs/removal"
 	"github.com/nuvola-fleet/ledger/internal/partition/bulk"
 	"github.com/nuvola-fleet/ledger/internal/partition/directory"
+	"github.com/nuvola-fleet/ledger/internal/registry"
 	"github.com/nuvola-fleet/ledger/internal/storeio"
 	"github.com/nuvola-fleet/ledger/objectstore"
 )
@@ -70,6 +72,8 @@ type restoreJob struct {
 	passes     []passStart
 	header     exportHeader
 	erasedKeys map[removal.KeyDigest]uint64
+	// isSeed means that the database becomes a standby, which gets its retention policies with its promotion.
+	isSeed bool
 
 	load bulk.Load
 }
@@ -123,7 +127,11 @@ func (j *restoreJob) selectPasses(ctx context.Context, job *load.Job) (err error
 	}
 	j.passes = j.passes[:parameters.PassCount]
 	j.header, j.erasedKeys = j.passes[len(j.passes)-1].Header, map[removal.KeyDigest]uint64{}
+	var encodedState []byte
 	for _, start := range j.passes {
+		if start.State != nil {
+			encodedState = start.State
+		}
 		if err := j.source.loadErasedKeys(ctx, start, j.erasedKeys); err != nil {
 			return err
 		}
@@ -138,8 +146,16 @@ func (j *restoreJob) selectPasses(ctx context.Context, job *load.Job) (err error
 	}
 	job.Origin = j.header.getOrigin()
 	job.Origin.Timestamp = j.getTimestamp()
+	state, err := inherit.DecodeState(encodedState)
+	if err != nil {
+		return fmt.Errorf("the settings of the backup: %w", err)
+	}
+	if j.isSeed {
+		state.Retention = registry.Retention{}
+	}
+	err = state.PrepareLoad(ctx, &job.Load)
 	j.load = job.Load
-	return nil
+	return err
 }
 
 // getTimestamp returns that of the restored state.

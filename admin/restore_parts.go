@@ -38,7 +38,7 @@ func (j *restoreJob) findPartition(partIndex int) (_ bulk.Partition, startIndex,
 	for endIndex = partIndex + 1; endIndex < len(parts) && !parts[endIndex].StartsPartition; {
 		endIndex++
 	}
-	return bulk.Partition{Client: j.load.Client, Names: j.load.GetNames(), Keys: j.plan.getKeys(startIndex, endIndex), IsCoarse: parts[startIndex].IsCoarse}, startIndex, endIndex
+	return bulk.Partition{Client: j.load.Client, Names: j.load.GetNames(), Keys: j.plan.getKeys(startIndex, endIndex), IsCoarse: parts[startIndex].IsCoarse, Fences: j.load.Fences}, startIndex, endIndex
 }
 
 // openChain returns the exports of one part.
@@ -97,6 +97,7 @@ func (j *restoreJob) restorePart(ctx context.Context, partIndex int) (part resto
 		return part, fmt.Errorf("part %d of the backup: %w", partIndex, err)
 	}
 	writer.SetHistoryBounds(bounds.floors, j.getTimestamp())
+	writer.RaisePurgedTimestamp(bounds.maxPurgedTimestamp)
 	part.Leaves, err = writer.FinishPart()
 	return part, err
 }

@@ -35,7 +35,7 @@ func seedStandby(ctx context.Context, store objectstore.Store, client *storeio.C
 	request := load.Request{ID: "standby-of-" + hex.EncodeToString(primaryID[:]), Kind: load.KindReplicate, InputDigest: primaryID[:]}
 	_, err = request.RunJob(ctx, client, func(ctx context.Context, job *load.Job) (starts []string, result json.RawMessage, err error) {
 		err = storeio.UseClient(ctx, prefixedStore{store, standby.GetSeedPrefix(job.GetNames())}, options.DatabaseOptions, func(seedClient *storeio.Client) error {
-			restore := &restoreJob{source: backupStore{seedClient}, options: RestoreOptions{OnProgress: options.OnProgress}}
+			restore := &restoreJob{source: backupStore{seedClient}, options: RestoreOptions{OnProgress: options.OnProgress}, isSeed: true}
 			backup := &backupJob{backupStore: restore.source, exportSource: exportSource{engine: source, databaseID: hex.EncodeToString(primaryID[:])}}
 			backup.options = BackupOptions{History: true, OnProgress: options.OnProgress}
 			if err := backup.loadPlan(ctx); err != nil {
@@ -60,7 +60,7 @@ func seedStandby(ctx context.Context, store objectstore.Store, client *storeio.C
 			}
 			job.Origin = directory.Origin{} // The promotion stores it.
 			first := directory.Checkpoint{Primary: primaryID, Location: options.PrimaryLocation, Timestamp: restore.header.Timestamp, CurrentAt: job.Record.LoadTime}
-			return standby.PrepareDatabase(ctx, job.Load, source, first)
+			return standby.PrepareDatabase(ctx, job.Load, source, first, restore.passes[0].Header.Timestamp)
 		})
 		return starts, result, err
 	})

@@ -16,7 +16,7 @@ func (v *verifier) checkSideObjects(ctx context.Context) error {
 		v.names.GetSweepScheduleName(): codec.KindSweepSchedule, v.names.GetClockReportsName(): codec.KindClockReports,
 		v.names.GetClockLagsName(): codec.KindClockReports, v.names.GetOracleName(): codec.KindOracle, v.names.GetLastLoadedTimestampName(): codec.KindImport,
 		v.names.GetStandbyPrefix() + "checkpoint": codec.KindStandby, v.names.GetStandbyPrefix() + "pass": codec.KindStandby, v.names.GetStandbyPrefix() + "purges": codec.KindStandby,
-		v.names.GetStandbyPrefix() + "successor": codec.KindStandby,
+		v.names.GetStandbyPrefix() + "successor": codec.KindStandby, v.names.GetStandbyPrefix() + "state": codec.KindStandby, v.names.GetInheritedLoadsName(): codec.KindImport,
 	}
 	if err := v.client.VisitObjects(ctx, bulk.RecordPrefix, func(object objectstore.ObjectInfo) { kinds[object.Name] = codec.KindImport }); err != nil {
 		return err

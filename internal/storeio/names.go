@@ -140,3 +140,6 @@ func (n Names) GetClockLagsName() string { return n.prefix + "clock-lags" }
 
 // GetLastLoadedTimestampName returns the name of the highest timestamp of the load that created the database.
 func (n Names) GetLastLoadedTimestampName() string { return n.prefix + "last-loaded-timestamp" }
+
+// GetInheritedLoadsName returns the name of the finished loads of the databases that this one is a copy of.
+func (n Names) GetInheritedLoadsName() string { return n.prefix + "inherited-loads" }

@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/nuvola-fleet/ledger/internal/base/failure"
 	"github.com/nuvola-fleet/ledger/internal/jobs"
@@ -103,24 +104,33 @@ func GetJob(ctx context.Context, client *storeio.Client, id string) (*Job, error
 	if err != nil {
 		return nil, err
 	}
-	job, err := readJob(ctx, client, getRecordName(id))
-	if errors.Is(err, objectstore.ErrNotFound) {
-		err = fmt.Errorf("%w: no job has the ID %q", failure.ErrNotFound, id)
-	}
-	if err != nil {
+	var listed []*Job
+	if job, err := readJob(ctx, client, getRecordName(id)); err == nil {
+		job.setState(currentID)
+		listed = append(listed, job)
+	} else if !errors.Is(err, objectstore.ErrNotFound) {
 		return nil, err
 	}
-	job.setState(currentID)
-	return job, nil
+	if listed, err = addInheritedJobs(ctx, client, currentID, listed); err != nil {
+		return nil, err
+	}
+	index := slices.IndexFunc(listed, func(job *Job) bool { return job.ID == id })
+	if index < 0 {
+		return nil, fmt.Errorf("%w: no job has the ID %q", failure.ErrNotFound, id)
+	}
+	return listed[index], nil
 }
 
-// ListJobs returns all jobs of the location.
+// ListJobs returns all jobs of the location, and those that its database has inherited.
 func ListJobs(ctx context.Context, client *storeio.Client) (listed []*Job, err error) {
 	currentID, err := findDatabaseID(ctx, client)
 	if err != nil {
 		return nil, err
 	}
 	objects, err := client.ListObjects(ctx, recordPrefix)
+	if err != nil {
+		return nil, err
+	}
 	for _, object := range objects {
 		job, err := readJob(ctx, client, object.Name)
 		if err != nil {
@@ -129,5 +139,5 @@ func ListJobs(ctx context.Context, client *storeio.Client) (listed []*Job, err e
 		job.setState(currentID)
 		listed = append(listed, job)
 	}
-	return listed, err
+	return addInheritedJobs(ctx, client, currentID, listed)
 }

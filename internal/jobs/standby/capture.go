@@ -39,6 +39,8 @@ type capture struct {
 	primary *engine.Engine
 	source  read.Reader
 	since   uint64
+	// purgeClock is at most since. The capture follows the purges whose clocks are at or above it.
+	purgeClock uint64
 
 	// writers bounds the full blocks in memory.
 	writers *semaphore.Weighted
@@ -58,19 +60,22 @@ func (c *capture) capturePass(ctx context.Context) (stagedPass, error) {
 	}
 	c.source.IgnoresFloors, c.writers = true, semaphore.NewWeighted(maxWrittenBlockCount)
 	ranges, err := c.selectTimestamp(ctx)
-	if err == nil {
-		c.next.settings, err = loadSettings(ctx, c.primary)
-	}
-	if err != nil || c.next.Timestamp == c.since {
+	if err != nil {
 		return c.next, err
 	}
 	scans, scanContext := errgroup.WithContext(ctx)
 	scans.SetLimit(maxScanCount)
-	for _, keys := range ranges {
-		scans.Go(func() error { return c.captureRange(scanContext, keys) })
+	var copied settings
+	scans.Go(func() (err error) {
+		copied, err = c.copyState(scanContext)
+		return err
+	})
+	for index := 0; index < len(ranges) && c.next.Timestamp > c.since; index++ {
+		scans.Go(func() error { return c.captureRange(scanContext, ranges[index]) })
 	}
 	err = scans.Wait()
 	c.finishBlock()
+	c.next.settings = copied
 	return c.next, err
 }
 
@@ -81,8 +86,8 @@ func (c *capture) selectTimestamp(ctx context.Context) (ranges []keyrange.Range,
 	maxClock := uint64(0)
 	err = c.source.Partitions.VisitHeads(ctx, keyrange.Set{copiedKeys}, func(ctx context.Context, view *partition.View, part keyrange.Set) (*partition.View, error) {
 		timestamp, err := c.source.FindMaxCommitTimestamp(ctx, partition.Segment{Keys: part[0], View: view})
-		if purges := view.Head.PurgeClocks.SelectSince(c.since); len(purges) > 0 {
-			timestamp = max(timestamp, purges[0].Clock+1)
+		if purges := view.Head.PurgeClocks.SelectSince(c.purgeClock); len(purges) > 0 {
+			timestamp = max(timestamp, purges[0].Clock+1, c.since+1)
 		}
 		c.mutex.Lock()
 		defer c.mutex.Unlock()
@@ -106,7 +111,7 @@ func (c *capture) listPurgeIDs(ctx context.Context, keys keyrange.Range) (ids []
 		if err != nil {
 			return nil, err
 		}
-		for _, purge := range view.Head.PurgeClocks.SelectSince(c.since) {
+		for _, purge := range view.Head.PurgeClocks.SelectSince(c.purgeClock) {
 			ids = append(ids, purge.ID)
 		}
 		if rest.Start = view.Keys.End; rest.Start == "" {
@@ -177,7 +182,7 @@ func (c *capture) checkPurges(ctx context.Context, view *partition.View, knownID
 		segments, err = c.source.Partitions.LoadRange(ctx, view.Keys, c.source.Partitions.RequireFresh())
 	}
 	for _, segment := range segments {
-		if slices.ContainsFunc(segment.View.Head.PurgeClocks.SelectSince(c.since), func(purge head.PurgeClock) bool { return !slices.Contains(knownIDs, purge.ID) }) {
+		if slices.ContainsFunc(segment.View.Head.PurgeClocks.SelectSince(c.purgeClock), func(purge head.PurgeClock) bool { return !slices.Contains(knownIDs, purge.ID) }) {
 			return errOvertaken
 		}
 	}

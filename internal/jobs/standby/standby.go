@@ -29,6 +29,7 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/engine"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
 	"github.com/nuvola-fleet/ledger/internal/jobs"
+	"github.com/nuvola-fleet/ledger/internal/jobs/inherit"
 	"github.com/nuvola-fleet/ledger/internal/jobs/removal"
 	"github.com/nuvola-fleet/ledger/internal/partition"
 	"github.com/nuvola-fleet/ledger/internal/partition/bulk"
@@ -65,6 +66,10 @@ type Replica struct {
 	runs       map[uint64]*purgeRun
 	hints      *purgeHints
 	goroutines sync.WaitGroup
+	// inherited is the last state that was read from the primary.
+	inherited *inherit.State
+	// missesNoPurge means that the stored state has had noMissedPurge.
+	missesNoPurge bool
 }
 
 // OpenReplica returns failure.ErrInvalidArgument unless the database of e is a standby.
@@ -76,16 +81,19 @@ func OpenReplica(e *engine.Engine) (*Replica, error) {
 	return &Replica{engine: e, partitions: partitions, hints: &purgeHints{byID: map[uint64]purgeHint{}}}, nil
 }
 
-// PrepareDatabase makes load a standby. It must precede the creation of the database.
-func PrepareDatabase(ctx context.Context, load bulk.Load, primary *engine.Engine, first directory.Checkpoint) error {
-	copied, err := loadSettings(ctx, primary)
+// PrepareDatabase makes load a standby. It must precede the creation of the database. startTimestamp is that of the first pass of the loaded backup.
+func PrepareDatabase(ctx context.Context, load bulk.Load, primary *engine.Engine, first directory.Checkpoint, startTimestamp uint64) error {
+	state, err := inherit.LoadState(ctx, primary.GetReader().Partitions, nil)
+	if err == nil {
+		err = updateState(ctx, load.Client, load.GetNames(), storedState{state.EncodeState(), first.Timestamp, startTimestamp})
+	}
 	var promotion directory.Checkpoint
 	if partitions := primary.GetReader().Partitions; err == nil {
 		promotion, err = directory.LoadCheckpoint(ctx, partitions.Store, partitions.Directory.Names)
 	}
 	if first.StoppedAncestors = promotion.ListStoppedAncestors(); err == nil {
 		// If the object exists, another process has stored an equivalent pass.
-		_, _, err = load.Client.SwapObject(ctx, storeio.Swap{Name: getPassName(load.GetNames()), Body: stagedPass{Timestamp: first.Timestamp, settings: copied}.encodePass()})
+		_, _, err = load.Client.SwapObject(ctx, storeio.Swap{Name: getPassName(load.GetNames()), Body: stagedPass{Timestamp: first.Timestamp, settings: selectSettings(state)}.encodePass()})
 	}
 	if err != nil {
 		return err
@@ -230,8 +238,12 @@ func (f *follower) replaceProtection(ctx context.Context, next *removal.Protecti
 // runPass copies the changes since r.pass, which must be applied.
 func (r *Replica) runPass(ctx context.Context, primary *engine.Engine) (err error) {
 	var next stagedPass
+	purgeClock, err := r.loadPurgeClock(ctx)
+	if err != nil {
+		return err
+	}
 	isComplete, err := removal.NewRemover(primary).RepeatPass(ctx, 0, maxCaptureCount, func() (bool, error) {
-		next, err = (&capture{Replica: r, primary: primary, source: primary.GetReader(), since: r.pass.Timestamp}).capturePass(ctx)
+		next, err = (&capture{Replica: r, primary: primary, source: primary.GetReader(), since: r.pass.Timestamp, purgeClock: purgeClock}).capturePass(ctx)
 		if errors.Is(err, errOvertaken) {
 			return false, nil
 		}
@@ -243,7 +255,7 @@ func (r *Replica) runPass(ctx context.Context, primary *engine.Engine) (err erro
 	case !isComplete:
 		return fmt.Errorf("%w: removals have overtaken %d captures of the primary", failure.ErrRetryable, maxCaptureCount)
 	case next.Timestamp == r.pass.Timestamp:
-		return r.finishIdlePass(ctx, next)
+		return errors.Join(r.finishIdlePass(ctx, next), r.recordComparedPurges(ctx))
 	}
 	if err := r.storePass(ctx, next); err != nil {
 		if errors.Is(err, errPassLost) && next.BlockCount > 0 {
@@ -251,7 +263,7 @@ func (r *Replica) runPass(ctx context.Context, primary *engine.Engine) (err erro
 		}
 		return err
 	}
-	return r.applyPass(ctx)
+	return errors.Join(r.applyPass(ctx), r.recordComparedPurges(ctx))
 }
 
 // finishIdlePass follows a capture that has found no commit. The next pass may be far away, and finished purges name erased keys.
@@ -332,7 +344,7 @@ func (r *Replica) Promote(ctx context.Context, primary *Primary) error {
 		},
 	}
 	if !checkpoint.IsPromoted {
-		steps = append(steps, r.storeSettings)
+		steps = append(steps, r.applyInheritedState)
 	}
 	if err := background.RunParallel(ctx, len(steps), func(ctx context.Context, index int) error { return steps[index](ctx) }); err != nil {
 		return err

@@ -32,6 +32,8 @@ type Load struct {
 	// Origin is set if the input is an export. Ancestors is the lineage of the exported database.
 	Origin    directory.Origin
 	Ancestors directory.Lineage
+	// Fences are those of every head.
+	Fences []head.Fence
 }
 
 // GetNames returns the names under which all processes of l store their partitions.
@@ -44,6 +46,7 @@ func (l Load) WritePartitions(ctx context.Context, starts []string, addVersions 
 	for index, end := range slices.Concat(starts[1:], []string{""}) {
 		writers[index] = NewWriter(ctx, l.Client, names, keyrange.Range{Start: starts[index], End: end})
 		defer writers[index].Close()
+		writers[index].head.Fences = l.Fences
 	}
 	callWriters := func(method func(*Writer) error) error {
 		return background.RunParallel(ctx, len(writers), func(_ context.Context, index int) error { return method(writers[index]) })
@@ -70,9 +73,18 @@ func (l Load) FinishLoad(ctx context.Context, starts []string) error {
 	if err := StoreLastTimestamp(ctx, l.Client, names, starts); err != nil {
 		return err
 	}
-	isStored := map[string]bool{}
+	statusStarts := GetStatusStarts(DefaultStatusPartitionCount)
+	starts, isStored := append(statusStarts, starts...), map[string]bool{}
+	err := background.RunParallel(ctx, len(statusStarts), func(ctx context.Context, index int) error {
+		empty := head.NewHead(keyrange.Range{Start: starts[index], End: starts[index+1]})
+		empty.Fences = l.Fences
+		return l.Client.CreateObject(ctx, names.GetHeadName(head.GetID(starts[index])), head.EncodeHead(empty))
+	})
+	if err != nil {
+		return err
+	}
 	for _, start := range starts {
 		isStored[names.GetHeadName(head.GetID(start))] = true
 	}
-	return directory.CreateDatabase(ctx, l.Client, names.ID, append(GetStatusStarts(DefaultStatusPartitionCount), starts...), isStored)
+	return directory.CreateDatabase(ctx, l.Client, names.ID, starts, isStored)
 }

@@ -86,6 +86,11 @@ func (w *Writer) SetHistoryBounds(floors head.HistoryFloors, timestamp uint64) {
 	w.head.Clock = max(w.head.Clock, timestamp)
 }
 
+// RaisePurgedTimestamp declares that an erasure of the source has removed a value with timestamp.
+func (w *Writer) RaisePurgedTimestamp(timestamp uint64) {
+	w.head.MaxPurgedTimestamp = max(w.head.MaxPurgedTimestamp, timestamp)
+}
+
 // Close cancels the PUTs in flight and waits for them.
 func (w *Writer) Close() {
 	w.cancel(failure.ErrClosed)

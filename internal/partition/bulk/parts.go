@@ -17,11 +17,13 @@ type Partition struct {
 	Names    storeio.Names
 	Keys     keyrange.Range
 	IsCoarse bool
+	Fences   []head.Fence
 }
 
 // NewWriter returns a Writer that takes the encoded parts. The caller must call Close.
 func (p Partition) NewWriter(ctx context.Context) *Writer {
 	w := NewWriter(ctx, p.Client, p.Names, p.Keys)
+	w.head.Fences = p.Fences
 	if w.storedNames, w.residentBudget, w.hasFixedShape = map[string]bool{}, 0, true; p.IsCoarse {
 		w.setCoarseShape()
 	}
@@ -52,6 +54,7 @@ func (w *Writer) AddPart(encoded []byte) error {
 		return err
 	}
 	w.SetHistoryBounds(part.HistoryFloors, part.Clock)
+	w.RaisePurgedTimestamp(part.MaxPurgedTimestamp)
 	w.head.MaxExpiredTimestamp = max(w.head.MaxExpiredTimestamp, part.MaxExpiredTimestamp)
 	return errors.Join(w.live.AddLeaves(part.LiveRoot), w.history.AddLeaves(part.HistoryRoot))
 }

@@ -61,6 +61,11 @@ func LoadLineage(ctx context.Context, client *storeio.Client, names storeio.Name
 	if err != nil || origin == (Origin{}) || origin.DatabaseID == names.ID {
 		return nil, err
 	}
+	return LoadLineageFrom(ctx, client, names, origin)
+}
+
+// LoadLineageFrom is LoadLineage for a database with origin. A standby stores that only at its promotion.
+func LoadLineageFrom(ctx context.Context, client *storeio.Client, names storeio.Names, origin Origin) (Lineage, error) {
 	lineage := Lineage{origin}
 	object, err := client.GetObject(ctx, names.GetAncestorsName(), objectstore.NoETag)
 	if err != nil && !errors.Is(err, objectstore.ErrNotFound) {

@@ -1,0 +1,24 @@
+package clock
+
+import (
+	"context"
+	"slices"
+)
+
+// ListLags returns the reports of r that delay retention. They describe timestamps, so they hold in every copy of the database.
+func (r Reports) ListLags() []Report {
+	return slices.DeleteFunc(slices.Clone(r.reports), func(report Report) bool { return report.isWallClockCorrect })
+}
+
+// InheritLags adds the result of ListLags to the database that has names. None becomes a vote, because that database has another store.
+func (c *Clock) InheritLags(ctx context.Context, names Names, lags []Report) error {
+	_, err := c.environment.OpenReports(names.GetClockLagsName()).UpdateItems(ctx, func(stored []Report) []Report {
+		for _, lag := range lags {
+			if !slices.Contains(stored, lag) {
+				stored = append(stored, lag)
+			}
+		}
+		return stored
+	})
+	return err
+}
