@@ -69,7 +69,11 @@ type ImportReport struct {
 //
 // Unless options.Overwrite is set, a record that would change a value of another writer
 // gives ledger.ErrKeyExists, in a [ledger.ConditionError]. Nothing has been written then,
-// except earlier batches if that value was committed during the import.
+// except earlier batches if that value was committed during the import. So does a key that a
+// concurrent import writes first. An unfinished import that has written one before the call is interrupted.
+//
+// The import never replaces a commit that follows its start. It skips the records of such
+// keys, completes, and returns ledger.ErrConcurrentWrite.
 //
 // In a database that is built from anything but an export with history, reads below the
 // input's timestamp give ledger.ErrHistoryUnavailable.
@@ -130,6 +134,8 @@ func ImportRecords(ctx context.Context, store objectstore.Store, input io.ReadSe
 // importResult is the stored result of an import, a load or a restore.
 type importResult struct {
 	RecordCount int64 `json:"record_count"`
+	// KeptCount counts the records that an import has skipped, because their keys had a later commit.
+	KeptCount int64 `json:"kept_count,omitempty"`
 }
 
 // importJob is the input of one ImportRecords call.

@@ -20,6 +20,10 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/txn"
 )
 
+func init() {
+	jobs.RegisterHandler(jobs.KindImport, jobs.Handler{Revert: revertImport, CleanUp: reportKeptRecords})
+}
+
 // windowBatcher divides the spool into windows of consecutive records. It decides which
 // records the stored progress counts, so changing it needs a new windowVersion.
 var windowBatcher = transfer.Batcher[tree.Entry]{
@@ -41,14 +45,16 @@ type committer struct {
 	options ImportOptions
 	// storedCount is the job's progress: the records of the spool that are committed. resumedCount is its value at the start of the call.
 	storedCount, resumedCount int64
+	// holderIDs has the unfinished imports that had written one of the keys at the check.
+	holderIDs map[string]bool
 }
 
 // commitRecords returns the count of records that were committed before the call.
 func (j *importJob) commitRecords(ctx context.Context, e *engine.Engine, spool *importSpool) (resumedCount int64, err error) {
-	c := &committer{importSpool: spool, engine: e, options: j.options, resumedCount: j.recordCount}
+	c := &committer{importSpool: spool, engine: e, options: j.options, resumedCount: j.recordCount, holderIDs: map[string]bool{}}
 	request := jobs.Request{
 		ID: j.options.JobID, Kind: jobs.KindImport, Scope: spool.scope, Description: fmt.Sprint(j.recordCount, " records"),
-		InputDigest: fmt.Sprintf("%d:%x", windowVersion, j.digest), KeepsRawImports: !j.options.Overwrite, PrepareStart: c.checkConflicts,
+		InputDigest: fmt.Sprintf("%d:%x", windowVersion, j.digest), KeepsRawImports: !j.options.Overwrite, HolderIDs: c.holderIDs, PrepareStart: c.checkConflicts,
 	}
 	if spool.streams.HasOrdinaryMarkerKey() {
 		request.InputDigest += ":all keys" // The progress of version 0.5 counts a spool without such keys.
@@ -58,14 +64,28 @@ func (j *importJob) commitRecords(ctx context.Context, e *engine.Engine, spool *
 			if err := c.commitSpool(ctx, job); err != nil {
 				return nil, err
 			}
-			return json.Marshal(importResult{j.recordCount})
+			keptCount, err := job.LoadKeptCount(ctx)
+			if err != nil {
+				return nil, err
+			}
+			return json.Marshal(importResult{RecordCount: j.recordCount, KeptCount: keptCount})
 		})
 		return err
 	})
-	if err != nil {
+	if err != nil && !errors.Is(err, failure.ErrConcurrentWrite) {
 		return c.storedCount, err
 	}
-	return min(c.resumedCount, j.recordCount), nil
+	return min(c.resumedCount, j.recordCount), err
+}
+
+// reportKeptRecords is the jobs.Handler.CleanUp of jobs.KindImport.
+func reportKeptRecords(_ context.Context, _ *engine.Engine, record jobs.Record) error {
+	var result importResult
+	if err := json.Unmarshal(record.Result, &result); err != nil || result.KeptCount == 0 {
+		return err
+	}
+	return fmt.Errorf("%w: job %q is complete, and has skipped %d records whose keys were written or deleted after its start; only a new job replaces those commits",
+		failure.ErrConcurrentWrite, record.ID, result.KeptCount)
 }
 
 // checkConflicts lets a refused import store no job. Each key is judged by itself, so the reads need no validation.
@@ -76,8 +96,27 @@ func (c *committer) checkConflicts(ctx context.Context) (func(*jobs.Batch) error
 	return nil, c.visitBatches(ctx, "records compared", func(ctx context.Context, records []tree.Entry, _ int64) error {
 		return c.engine.RunStep(ctx, importStepName, func(ctx context.Context) error {
 			reader := c.engine.GetReader()
-			_, _, err := (&conflictChecker{}).selectWrites(ctx, reader.NewSession(reader.Partitions.RequireFresh(), tree.TransactionID{}), records)
-			return err
+			keys := listKeys(records)
+			stored, err := reader.NewSession(reader.Partitions.RequireFresh(), tree.TransactionID{}).GetEntries(ctx, keys...)
+			if err != nil {
+				return err
+			}
+			check := keyCheck{states: make([]jobs.KeyState, len(keys))}
+			for index := range stored {
+				check.states[index].Stored = stored[index]
+			}
+			if _, _, err := check.selectWrites(records); err != nil {
+				return err
+			}
+			return c.engine.RunReadTransaction(ctx, read.Options{}, func(tx *engine.ReadTx) error {
+				holders, err := jobs.ReadHolders(tx.GetRun(), c.options.JobID, keys)
+				for _, ids := range holders {
+					for _, id := range ids {
+						c.holderIDs[id] = true
+					}
+				}
+				return err
+			})
 		})
 	})
 }
@@ -102,7 +141,6 @@ func (c *committer) commitSpool(ctx context.Context, job *jobs.Job) (err error) 
 			return err
 		}
 	}
-	conflicts := &conflictChecker{job: job, log: job.NewBatchLog()}
 	return c.visitBatches(ctx, "records imported", func(ctx context.Context, records []tree.Entry, offset int64) error {
 		if offset < c.storedCount {
 			return nil
@@ -114,7 +152,7 @@ func (c *committer) commitSpool(ctx context.Context, job *jobs.Job) (err error) 
 			}
 			count = offset + int64(len(records))
 			batch.SetProgress(strconv.AppendInt(nil, count, 10))
-			return c.writeRecords(batch, conflicts, records)
+			return c.writeRecords(batch, job, records)
 		})
 		if err == nil {
 			c.storedCount = count
@@ -151,21 +189,42 @@ func divideWindow(window []tree.Entry) (rounds [][]tree.Entry) {
 	return rounds
 }
 
-func (c *committer) writeRecords(batch *jobs.Batch, conflicts *conflictChecker, records []tree.Entry) (err error) {
-	isInsertion := false
-	if !c.options.Overwrite {
-		if records, isInsertion, err = conflicts.selectWrites(batch.Context, batch.Transaction, records); err != nil {
-			return err
-		}
+func listKeys(records []tree.Entry) []string {
+	keys := make([]string, len(records))
+	for index, record := range records {
+		keys[index] = record.Key
+	}
+	return keys
+}
+
+// writeRecords takes records whose keys ascend.
+func (c *committer) writeRecords(batch *jobs.Batch, job *jobs.Job, records []tree.Entry) (err error) {
+	changes, readContext := make([]jobs.Change, len(records)), batch.Context
+	for index, record := range records {
+		changes[index].Key = record.Key
+	}
+	if c.options.Overwrite {
+		readContext = read.WithoutValues(readContext)
+	}
+	check := keyCheck{overwrites: c.options.Overwrite, predecessors: job.Predecessors}
+	if check.states, err = batch.CheckCutoff(readContext, changes); err != nil {
+		return err
+	}
+	if check.holders, err = jobs.ReadHolders(batch.Run, job.ID, listKeys(records)); err != nil {
+		return err
+	}
+	records, keptCount, err := check.selectWrites(records)
+	if err != nil {
+		return err
 	}
 	if records, err = omitOutrankedFailures(batch.Context, batch.Transaction, records); err != nil {
 		return err
 	}
-	batch.LogVersions(isInsertion)
+	batch.LogVersions(!slices.ContainsFunc(check.states, func(state jobs.KeyState) bool { return !state.Stored.IsTombstone() || state.HasOwnVersion }))
 	for _, record := range records {
 		batch.Transaction.AddWrite(newImportWrite(&record))
 	}
-	return nil
+	return batch.AddKeptCount(keptCount)
 }
 
 func newImportWrite(record *tree.Entry) head.Write {

@@ -1,7 +1,6 @@
 package admin
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -10,65 +9,48 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/engine"
 	"github.com/nuvola-fleet/ledger/internal/format/tree"
 	"github.com/nuvola-fleet/ledger/internal/jobs"
+	"github.com/nuvola-fleet/ledger/internal/jobs/recordremoval"
 	"github.com/nuvola-fleet/ledger/internal/txn"
 )
 
-// conflictChecker keeps an import from changing a value that it has not written itself.
-// The zero value is that of an import whose job has not started.
-type conflictChecker struct {
-	job *jobs.Job
-	log *jobs.BatchLog
+// keyCheck has what decides whether an import writes the records of one batch.
+type keyCheck struct {
+	overwrites bool
+	// states has that of each record. holders is the result of jobs.ReadHolders.
+	states  []jobs.KeyState
+	holders map[string][]string
+	// predecessors has the holders whose keys the import has taken over.
+	predecessors []string
 }
 
-// selectWrites reads the keys of records from source, and returns the records to write. isInsertion means that none of their keys has a value.
-// It omits a record whose value another writer has stored, so that the value stays that writer's.
-func (c *conflictChecker) selectWrites(ctx context.Context, source engine.Source, records []tree.Entry) (writes []tree.Entry, isInsertion bool, err error) {
-	keys := make([]string, len(records))
+// selectWrites returns the records to write. keptCount counts those that it omits in favor of a later commit.
+// It also omits a record whose value another writer has stored, so that the value stays that writer's.
+func (c keyCheck) selectWrites(records []tree.Entry) (writes []tree.Entry, keptCount int64, _ error) {
 	for index, record := range records {
-		keys[index] = record.Key
-	}
-	stored, err := source.GetEntries(ctx, keys...)
-	values := slices.DeleteFunc(slices.Clone(stored), func(entry tree.Entry) bool { return entry.IsTombstone() })
-	var otherLogs []*jobs.BatchLog
-	if err == nil && c.job != nil {
-		otherLogs, err = c.loadWriters(ctx, values)
-	}
-	if err != nil {
-		return nil, false, err
-	}
-	for index, record := range records {
-		current, isRecord := &stored[index], txn.IsRecordKey(record.Key)
+		state, holders := &c.states[index], c.holders[record.Key]
+		namespace, key := splitKey(record.Key)
+		conflict := &ledger.ConditionError{Key: key, Err: ledger.ErrKeyExists}
+		if position := slices.IndexFunc(holders, func(id string) bool { return !slices.Contains(c.predecessors, id) }); position >= 0 {
+			return nil, 0, fmt.Errorf("the unfinished job %q has written a key of the import in namespace %s; complete or cancel that job first: %w", holders[position], namespace, conflict)
+		}
+		stored, hasValue := &state.Stored, !state.Stored.IsTombstone()
+		isEqual, isOwn := recordremoval.HasSameValue(&record, stored), state.HasOwnVersion && !state.HasLaterCommit
 		switch {
-		case current.IsTombstone() || c.job != nil && c.log.HasVersion(current):
-		case isRecord && (txn.IsFailureValue(record.Value) || txn.OutranksRecord(&record, current)): // omitOutrankedFailures decides about a final refusal.
-		case record.IsTombstone() || record.Value != current.Value:
-			namespace, key := splitKey(record.Key)
-			return nil, false, fmt.Errorf("the import would change a value in namespace %s: %w", namespace, &ledger.ConditionError{Key: key, Err: ledger.ErrKeyExists})
-		case !slices.ContainsFunc(otherLogs, func(log *jobs.BatchLog) bool { return log.HasVersion(current) }):
+		case isOwn:
+		case hasValue && txn.IsRecordKey(record.Key) && (txn.IsFailureValue(record.Value) || txn.OutranksRecord(&record, stored)): // omitOutrankedFailures decides about a final refusal.
+		case hasValue && !isEqual && !c.overwrites:
+			return nil, 0, fmt.Errorf("the import would change a value in namespace %s: %w", namespace, conflict)
+		case isEqual && (!state.IsWritable() || hasValue && !c.overwrites && len(holders) == 0): // The cancellation of a holder would revert its equal value.
 			continue
+		case state.HasLaterCommit:
+			keptCount++
+			continue
+		case state.MayBeTrimmed:
+			return nil, 0, fmt.Errorf("%w: versions of key %q in namespace %s since the start of the job may be missing; cancel the job, or start a new one", ledger.ErrHistoryUnavailable, key, namespace)
 		}
 		writes = append(writes, record)
 	}
-	return writes, len(values) == 0, nil
-}
-
-// loadWriters loads the batches that have written values. It returns the logs of the other unfinished
-// imports. An equal value of one of those must be written again, because its cancellation would revert it.
-func (c *conflictChecker) loadWriters(ctx context.Context, values []tree.Entry) (otherLogs []*jobs.BatchLog, loadErr error) {
-	if err := c.log.LoadBatchesOf(ctx, values); err != nil {
-		return nil, err
-	}
-	if values = slices.DeleteFunc(slices.Clone(values), func(value tree.Entry) bool { return c.log.HasVersion(&value) }); len(values) == 0 {
-		return nil, nil
-	}
-	err := jobs.ListJobs(ctx, c.job.Engine, false, func(other *jobs.Job) bool {
-		if other.Kind == jobs.KindImport && other.ID != c.job.ID {
-			otherLogs = append(otherLogs, other.NewBatchLog())
-			loadErr = otherLogs[len(otherLogs)-1].LoadBatchesOf(ctx, values)
-		}
-		return loadErr == nil
-	})
-	return otherLogs, cmp.Or(err, loadErr)
+	return writes, keptCount, nil
 }
 
 // omitOutrankedFailures returns records without the final refusals whose keys have another outcome in source.

@@ -28,7 +28,7 @@ func (j *importJob) loadDatabase(ctx context.Context, job *load.Job) (starts []s
 		return nil, nil, err
 	}
 	starts = []string{keyrange.IdempotencyNamespace, keyrange.UserNamespace, keyrange.TableNamespace}
-	result, err = json.Marshal(importResult{j.recordCount})
+	result, err = json.Marshal(importResult{RecordCount: j.recordCount})
 	return starts, result, cmp.Or(err, job.WritePartitions(ctx, starts, func(writers []*bulk.Writer) error {
 		for _, writer := range writers {
 			writer.SetHistoryBounds(j.bounds.floors, j.bounds.timestamp)

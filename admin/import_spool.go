@@ -1,13 +1,12 @@
 package admin
 
 import (
-	"cmp"
 	"context"
-	"slices"
 	"strings"
 
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
 	"github.com/nuvola-fleet/ledger/internal/format/tree"
+	"github.com/nuvola-fleet/ledger/internal/jobs"
 	"github.com/nuvola-fleet/ledger/internal/partition/bulk"
 	"github.com/nuvola-fleet/ledger/internal/read"
 	"github.com/nuvola-fleet/ledger/internal/transfer"
@@ -50,14 +49,14 @@ func (j *importJob) fillSpool(ctx context.Context, spool *importSpool) error {
 				return nil
 			}
 			if ranges = append(ranges, keyrange.ForKey(strings.Clone(record.Key))); len(ranges) == 32*maxScopeRangeCount {
-				ranges = coarsenRanges(ranges)
+				ranges = jobs.CoarsenRanges(ranges, maxScopeRangeCount)
 			}
 			spool.recordCount++
 			spool.hasLegacyValues = spool.hasLegacyValues || record.Flags&tree.FlagLegacyInsert != 0
 			return visit(record)
 		})
 	}, &spool.sorter)
-	spool.scope = coarsenRanges(append(ranges, spool.streams.GetKeys()...))
+	spool.scope = jobs.CoarsenRanges(append(ranges, spool.streams.GetKeys()...), maxScopeRangeCount)
 	return err
 }
 
@@ -69,27 +68,6 @@ func convertForExistingDatabase(record tree.Entry) (_ tree.Entry, isWritten bool
 	}
 	concernsSource := isJobKey(record.Key) || strings.HasPrefix(record.Key, legacyProgressPrefix) || record.IsTombstone() && txn.IsRecordKey(record.Key) || txn.IsRefusal(record)
 	return record, !concernsSource && record.Flags&flagDeletesNothing == 0
-}
-
-// coarsenRanges covers ranges with at most maxScopeRangeCount. It keeps the gaps whose bounds differ earliest, which lie between tenants or tables.
-func coarsenRanges(ranges []keyrange.Range) (coarse keyrange.Set) {
-	set := keyrange.NewSet(ranges...)
-	if len(set) <= maxScopeRangeCount {
-		return set
-	}
-	type gap struct{ nextIndex, separatorSize int }
-	gaps := make([]gap, len(set)-1)
-	for index := range gaps {
-		gaps[index] = gap{index + 1, len(keyrange.FindSeparator(set[index].End, set[index+1].Start))}
-	}
-	slices.SortStableFunc(gaps, func(first, second gap) int { return cmp.Compare(first.separatorSize, second.separatorSize) })
-	gaps = append(gaps[:maxScopeRangeCount-1], gap{nextIndex: len(set)})
-	slices.SortFunc(gaps, func(first, second gap) int { return cmp.Compare(first.nextIndex, second.nextIndex) })
-	startIndex := 0
-	for _, kept := range gaps {
-		coarse, startIndex = append(coarse, set[startIndex:kept.nextIndex].GetSpan()), kept.nextIndex
-	}
-	return coarse
 }
 
 func sortRecords(source recordSource, sorter *bulk.Sorter) (historyBounds, error) {

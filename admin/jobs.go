@@ -130,6 +130,7 @@ func ResumeJob(ctx context.Context, db *ledger.DB, id string) (Job, error) {
 
 // CancelJob stops the job with id. An import or restore reverts its own writes, and never a later commit. What the deletion
 // of a tenant has deleted stays deleted. An erasure, a drop or a completed job gets ledger.ErrInvalidArgument.
+// If a tenant's table has got an index with a key function since the job's start, ctx must come from table.WithJobTables.
 func CancelJob(ctx context.Context, db *ledger.DB, id string) (Job, error) {
 	return runJobOperation(ctx, db, "cancel_job", id, jobs.CancelJob)
 }

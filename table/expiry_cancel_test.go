@@ -11,8 +11,8 @@ import (
 	"github.com/nuvola-fleet/ledger/table"
 )
 
-// The restore writes a time that has passed, and then stalls for longer than the expiry waits for a job.
-func TestExpiryKeepsVersionThatCancellationReverts(t *testing.T) {
+// The restore writes a time that has passed, and then stalls.
+func TestCancellationRevertsVersionThatHasExpired(t *testing.T) {
 	for _, isCanceled := range []bool{true, false} {
 		t.Run(fmt.Sprintf("isCanceled=%t", isCanceled), func(t *testing.T) {
 			runWithStoreTime(t, 2, func(t *testing.T, d deployment) {
@@ -26,8 +26,8 @@ func TestExpiryKeepsVersionThatCancellationReverts(t *testing.T) {
 					putToken(t, db, 2, time.Now())
 					time.Sleep(2 * time.Hour)
 					requireSuccess(t, table.ApplyExpiry(t.Context(), db, tokensByExpiry))
-					if !hasToken(t, db, 0) || hasToken(t, db, 2) {
-						t.Errorf("tokens=%t %t, expected only the one that the job has written", hasToken(t, db, 0), hasToken(t, db, 2))
+					if hasToken(t, db, 0) || hasToken(t, db, 2) {
+						t.Errorf("tokens=%t %t, expected no due token", hasToken(t, db, 0), hasToken(t, db, 2))
 					}
 					if isCanceled {
 						requireResult(admin.CancelJob(t.Context(), db, "restore"))(t)

@@ -42,5 +42,12 @@ func (g *Group[P]) RestoreParent(ctx context.Context, db *ledger.DB, parent P, t
 	return report, err
 }
 
+// WithJobTables returns a context with which admin.CancelJob and admin.ResumeJob compute index values as RestoreOptions.Tables does.
+// They need it for an index with a key function that is newer than the values to write. Without it, such a cancellation
+// gets ErrSchemaMismatch and leaves the job as it is.
+func WithJobTables(ctx context.Context, tables ...Declaration) context.Context {
+	return tenant.WithTables(ctx, listDeclarations(tables))
+}
+
 // ChangeReport is the result of Group.ImportParent and Group.RestoreParent. Values that were equal get no new version.
 type ChangeReport = tabletype.ChangeReport

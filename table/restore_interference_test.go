@@ -28,8 +28,8 @@ func (d deployment) restoreWithHook(t *testing.T, target ledger.Timestamp, isRea
 	return err
 }
 
-// A trimmed deletion leaves no version by which a cancellation could find its key.
-func TestCancellationReportsThatTrimmedDeletionsAreNotCounted(t *testing.T) {
+// A trimmed deletion would leave no version by which a cancellation could find its key.
+func TestCancellationRevertsDeletionThatIsOlderThanHistoryAge(t *testing.T) {
 	runWithStoreTime(t, 2, func(t *testing.T, d deployment) {
 		db := d.openDatabase()
 		before := putToken(t, db, 0, time.Time{})
@@ -39,8 +39,8 @@ func TestCancellationReportsThatTrimmedDeletionsAreNotCounted(t *testing.T) {
 			time.Sleep(2 * time.Hour)
 			requireSuccess(t, db.ApplyRetention(t.Context()))
 			job := requireResult(admin.CancelJob(t.Context(), db, "restore"))(t)
-			if expected := `{"unreverted_count":0,"is_count_incomplete":true}`; string(job.Result) != expected || hasToken(t, db, 2) {
-				t.Errorf("result=%s hasToken=%t, expected %s and no token", job.Result, hasToken(t, db, 2), expected)
+			if expected := `{"unreverted_count":0}`; string(job.Result) != expected || !hasToken(t, db, 2) {
+				t.Errorf("result=%s hasToken=%t, expected %s and the token", job.Result, hasToken(t, db, 2), expected)
 			}
 		})
 	})
@@ -56,12 +56,12 @@ func TestRestoreBesideNewIndexNamesIt(t *testing.T) {
 		before := putNote("old")
 		putNote("new")
 		indexed := table.NewTable[agentKey, token]("notes", table.InGroup(Orgs))
-		bySecret := table.DeclareIndex[string](indexed, "secret", table.OnField("Secret"))
+		bySecret := table.NewIndex(indexed, "secret", func(_ agentKey, value token) string { return value.Secret })
 		hasStarted := func() bool { _, err := admin.GetJob(t.Context(), db, "restore"); return err == nil }
 		err := d.restoreWithHook(t, before.Timestamp, hasStarted, func() {
 			requireSuccess(t, bySecret.BuildIndex(t.Context(), db, table.BuildOptions{RefuseOlderWriters: true}))
 		})
-		if !errors.Is(err, table.ErrSchemaMismatch) || !strings.Contains(err.Error(), "during this call") {
+		if !errors.Is(err, table.ErrSchemaMismatch) || !strings.Contains(err.Error(), `"secret"`) {
 			t.Fatalf("err=%v, expected ErrSchemaMismatch that names the new index as its cause", err)
 		}
 		requireResult(Orgs.RestoreParent(t.Context(), db, getOrg(0), before.Timestamp, table.RestoreOptions{JobID: "restore", Tables: []table.Declaration{indexed}}))(t)

@@ -61,9 +61,16 @@ func (s *RunState) DeleteRange(d *catalog.TableDeclaration, scan read.Scan) erro
 	if len(records) == scan.Limit { // The rest of the range stays.
 		scan.Keys = scan.GetKeysBefore(records[len(records)-1].Key)
 	}
-	revertible, err := jobs.ListAllRevertibleDeletions(s.Run, scan.Keys, d.HasRecordKey)
+	revertible, err := NewRangeDeletion(d, scan.Keys).NotifyJobs(s.Run)
 	for _, key := range revertible {
 		s.DeleteRecord(d, key)
 	}
 	return err
+}
+
+// NewRangeDeletion returns the deletion of the records of d in keys.
+func NewRangeDeletion(d *catalog.TableDeclaration, keys keyrange.Range) jobs.RangeDeletion {
+	return jobs.RangeDeletion{Keys: keys, SelectsKey: d.HasRecordKey, RestrictRange: func(part keyrange.Range) keyrange.Range {
+		return part.IntersectRange(keyrange.ForPrefix(d.GetParentPrefix(part.Start) + d.Infix))
+	}}
 }

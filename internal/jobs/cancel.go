@@ -2,6 +2,7 @@ package jobs
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"slices"
@@ -29,13 +30,21 @@ func CancelJob(ctx context.Context, e *engine.Engine, id string) (Record, error)
 			job.Record, err = job.advanceState(ctx, StateCanceling, nil, nil)
 		default:
 			if err = finishRemovals(ctx, e, job.Scope); err == nil {
-				job.Record, err = job.advanceState(ctx, StateCanceling, nil, func(run *engine.Run) (bool, error) { return false, job.checkReversal(run) })
+				job.Record, err = job.advanceState(ctx, StateCanceling, checkRevert, func(run *engine.Run) (bool, error) { return false, job.checkReversal(run) })
 			}
 		}
 		if job.State == StateCanceled || err != nil && !errors.Is(err, errRemovalUnfinished) {
 			return job.Record, err
 		}
 	}
+}
+
+// checkRevert is the Runner of Handler.CheckRevert.
+func checkRevert(ctx context.Context, job *Job) (json.RawMessage, error) {
+	if check := handlers[job.Kind].CheckRevert; check != nil {
+		return nil, check(ctx, job)
+	}
+	return nil, nil
 }
 
 // checkReversal refuses the cancellation of an import or restore while a later one may rely on its writes.

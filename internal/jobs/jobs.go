@@ -6,8 +6,11 @@
 //     was acknowledged before the call. Every commit in the scope that follows the job's completion is above the cutoff.
 //   - Every batch reads the job's record, and commits only in the state in which its runner found the job. No batch
 //     therefore follows the job's completion, cancellation or supersession, however long its instance has stalled.
-//   - A job's start interrupts the unfinished imports and restores that overlap it. They stay listed, and can only be
-//     canceled, until later jobs have replaced their whole scope.
+//   - One job at a time may write or revert a key. A job's start takes over the keys of the unfinished imports and restores
+//     that overlap it, and interrupts them for good. Its cancellation hands the keys back, so that those can be canceled in turn.
+//     An import that replaces no value takes over only from the imports that hold one of its keys. Its batches are refused the keys of the others.
+//   - An import or restore, or its cancellation, writes only the keys that pass Batch.CheckCutoff.
+//   - Only an erasure removes the history that an unfinished import or restore needs: see Protection.
 //   - No import or restore starts, and none begins its cancellation, while an overlapping removal is unfinished.
 //   - Records are never removed, so a repetition is a replay at any later time.
 //
@@ -68,6 +71,11 @@ func ResumeJob(ctx context.Context, e *engine.Engine, id string) (Record, error)
 }
 
 func (j *Job) completeJob(ctx context.Context, run Runner) (record Record, err error) {
+	defer func() {
+		if explain := handlers[j.Kind].ExplainError; err != nil && explain != nil {
+			err = explain(record, err)
+		}
+	}()
 	if record = j.Record; j.State == StateRunning {
 		record, err = j.advanceState(ctx, StateCompleted, func(ctx context.Context, j *Job) (json.RawMessage, error) {
 			if err := j.Engine.RunStep(ctx, stepName, func(ctx context.Context) error { return AdvanceClocks(ctx, j.Engine, j.Scope, j.Cutoff) }); err != nil {

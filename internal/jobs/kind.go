@@ -54,6 +54,10 @@ type Handler struct {
 	CleanUp func(context.Context, *engine.Engine, Record) error
 	// Revert undoes the writes of a job in StateCanceling. If it is nil, a cancellation only stops the job.
 	Revert Runner
+	// CheckRevert, if not nil, precedes the start of a cancellation. After an error, the job keeps its state.
+	CheckRevert func(context.Context, *Job) error
+	// ExplainError, if not nil, adds the caller's options to the error of a call, a repetition or a resumption.
+	ExplainError func(Record, error) error
 }
 
 var handlers = map[Kind]Handler{}

@@ -41,8 +41,8 @@ func readOverlappingJobs(run *engine.Run, prefix string, scope keyrange.Set) (ov
 	return overlapping, err
 }
 
-// ReadRevertibleJobs returns the unfinished imports and restores that overlap scope.
-func ReadRevertibleJobs(run *engine.Run, scope keyrange.Set) ([]*Job, error) {
+// readRevertibleJobs returns the unfinished imports and restores that overlap scope.
+func readRevertibleJobs(run *engine.Run, scope keyrange.Set) ([]*Job, error) {
 	// No job precedes the finalization, whose fence refuses the run.
 	if len(scope) == 0 || !run.Engine.GetResolver().Partitions.Directory.Format.HasFormat(codec.Format3) {
 		return nil, nil
@@ -73,10 +73,10 @@ func (j *Job) requireNoRemoval(run *engine.Run) error {
 }
 
 // interruptImports stops the imports and restores that overlap j, and their cancellations. It sets j.Predecessors.
-func (j *Job) interruptImports(run *engine.Run, keepsRawImports bool) error {
+func (j *Job) interruptImports(run *engine.Run, keepsJob func(*Job) bool) error {
 	imports, err := readOverlappingJobs(run, importDefinitionPrefix, j.Scope)
 	for _, earlier := range imports {
-		if keepsRawImports && earlier.Kind == KindImport {
+		if keepsJob(earlier) {
 			continue
 		}
 		if !j.Kind.IsRemoval() {
@@ -97,6 +97,11 @@ func (j *Job) interruptImports(run *engine.Run, keepsRawImports bool) error {
 
 // supersedeImports is part of the completion of j. No cancellation of an earlier job changes the result of j afterwards.
 func (j *Job) supersedeImports(run *engine.Run) (hasMore bool, _ error) {
+	if j.Kind.IsErasure() {
+		if err := deleteObsoleteRanges(run); err != nil {
+			return false, err
+		}
+	}
 	if !j.Kind.replacesScope() {
 		for _, id := range j.Predecessors {
 			run.Transaction.DeleteRange(head.DeletedRange{Keys: keyrange.ForPrefix(getBatchPrefix(id, j.ID))})

@@ -7,21 +7,35 @@ import (
 
 	"github.com/nuvola-fleet/ledger/internal/base/failure"
 	"github.com/nuvola-fleet/ledger/internal/engine"
+	"github.com/nuvola-fleet/ledger/internal/format/codec"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
-	"github.com/nuvola-fleet/ledger/internal/format/tree"
 	"github.com/nuvola-fleet/ledger/internal/read"
 	"github.com/nuvola-fleet/ledger/internal/txn"
 )
 
-// A range deletion gives no version to a key without a value. If an unfinished import or restore has deleted
-// that key, the job's version would stay current, and its cancellation would return the value. A range deletion
-// by the application therefore deletes those keys one by one, which makes it a later commit of each.
+// A range deletion gives no version to a key without a value, so the history cannot show an unfinished import or restore
+// that the application has deleted such a key. A range deletion by the application therefore stores that fact:
+//   - For a key that the job has deleted, as a deletion of that key. The cancellation then does not return its value.
+//   - For a key that the job has yet to write, in the deleted ranges of the job. Those exist only while the job
+//     is running, so an erasure, which interrupts it, leaves none of their bounds.
+
+// maxDeletedRangesSize bounds the bytes of a job's deleted ranges. Above it neighbors are joined, which makes the job leave more keys unwritten.
+const maxDeletedRangesSize = 64 << 10
+
+// RangeDeletion is a deletion by the application.
+type RangeDeletion struct {
+	Keys keyrange.Range
+	// SelectsKey reports whether the deletion covers one of Keys.
+	SelectsKey func(key string) bool
+	// RestrictRange, if set, returns the part of a range in one parent that has the selected keys.
+	RestrictRange func(keyrange.Range) keyrange.Range
+}
 
 // DeleteRange is txn.Transaction.DeleteRange for a deletion by the application.
 func DeleteRange(run *engine.Run, keys keyrange.Range) error {
 	deleted := head.DeletedRange{Keys: keys}
-	revertible, err := ListAllRevertibleDeletions(run, keys, deleted.ContainsKey)
+	revertible, err := RangeDeletion{Keys: keys, SelectsKey: deleted.ContainsKey}.NotifyJobs(run)
 	for _, key := range revertible {
 		run.Transaction.AddWrite(head.Write{Operation: head.OperationDelete, Key: key})
 	}
@@ -29,56 +43,100 @@ func DeleteRange(run *engine.Run, keys keyrange.Range) error {
 	return err
 }
 
-// ListAllRevertibleDeletions is ListRevertibleDeletions that fails if one transaction cannot write all keys.
-func ListAllRevertibleDeletions(run *engine.Run, keys keyrange.Range, selectsKey func(string) bool) ([]string, error) {
-	revertible, err := ListRevertibleDeletions(run, keys, selectsKey, txn.MaxKeyCount+1)
+// NotifyJobs is NotifyJobsInBatch that fails if one transaction cannot delete all keys.
+func (d RangeDeletion) NotifyJobs(run *engine.Run) (revertible []string, _ error) {
+	revertible, err := d.NotifyJobsInBatch(run, txn.MaxKeyCount+1)
 	if len(revertible) > txn.MaxKeyCount {
 		return nil, fmt.Errorf("%w: an unfinished import or restore has deleted more than %d keys of the range; first complete or cancel that job", failure.ErrTooLarge, txn.MaxKeyCount)
 	}
 	return revertible, err
 }
 
-// ListRevertibleDeletions returns up to limit selected keys whose current version is a deletion by an unfinished import or restore.
-// The commit of run fails if a job has started or has committed a batch since, so the result stays complete.
-func ListRevertibleDeletions(run *engine.Run, keys keyrange.Range, selectsKey func(string) bool, limit int) ([]string, error) {
-	imports, err := ReadRevertibleJobs(run, keyrange.NewSet(keys))
+// NotifyJobsInBatch adds d to the deleted ranges of the running imports and restores. It returns up to limit selected keys without a
+// value that a cancellation would return, which the caller must delete. The commit of run fails if a job has started or has committed a batch since.
+func (d RangeDeletion) NotifyJobsInBatch(run *engine.Run, limit int) ([]string, error) {
+	imports, err := readRevertibleJobs(run, keyrange.NewSet(d.Keys))
 	revertible := map[string]bool{}
 	for index := 0; index < len(imports) && err == nil; index++ {
-		err = imports[index].visitOwnDeletions(run, imports[index].Scope.IntersectRange(keys), func(key string) bool {
-			if selectsKey(key) {
-				revertible[key] = true
+		scope := imports[index].Scope.IntersectRange(d.Keys)
+		if d.RestrictRange != nil {
+			for position, keys := range scope {
+				scope[position] = d.RestrictRange(keys)
 			}
-			return len(revertible) < limit
-		})
+			scope = keyrange.NewSet(scope...)
+		}
+		if len(scope) == 0 {
+			continue
+		}
+		if err = imports[index].addDeletedRanges(run, scope); err == nil {
+			err = imports[index].visitHeldDeletions(run, scope, func(key string) bool {
+				if d.SelectsKey(key) {
+					revertible[key] = true
+				}
+				return len(revertible) < limit
+			})
+		}
 	}
 	sorted := slices.Sorted(maps.Keys(revertible))
 	return sorted[:min(len(sorted), limit)], err
 }
 
-// visitOwnDeletions passes the keys in scope whose current version is a deletion in the batch log of j to visit, until that returns false.
-func (j *Job) visitOwnDeletions(run *engine.Run, scope keyrange.Set, visit func(key string) bool) error {
-	log, hasReplacement := j.NewBatchLog(), false
+// visitHeldDeletions passes the keys in scope that have no value, and that a cancellation of j would revert, to visit until that returns false.
+func (j *Job) visitHeldDeletions(run *engine.Run, scope keyrange.Set, visit func(key string) bool) error {
+	log := j.newBatchLog()
 	batches, err := run.Source.GetRange(run.Context, read.Scan{Keys: getBatchLogKeys(j.ID)})
 	for _, batch := range batches {
 		log.addEntry(batch)
-		hasReplacement = hasReplacement || batch.Value != insertionValue
 	}
-	if err != nil || !hasReplacement {
+	if err != nil || !log.hasOrigin(originOwn) { // Only such a batch has replaced a value.
 		return err
 	}
-	// deletedKey is the key of the last version, if that is a deletion by j.
-	deletedKey, needsMore := "", true
-	_, err = j.scanVersions(run.Context, scope, func(version tree.Entry) bool {
-		if deletedKey != "" && deletedKey != version.Key {
-			needsMore = visit(deletedKey)
+	_, err = log.visitHeldKeys(run.Context, scope, func(held Reversal) bool { return !held.Current.IsTombstone() || visit(held.Current.Key) })
+	return err
+}
+
+// readDeletedRanges returns the keys in the scope of j that range deletions have covered since its start. It is empty unless j is running.
+func (j *Job) readDeletedRanges(run *engine.Run) (keyrange.Set, error) {
+	if j.State != StateRunning {
+		return nil, nil
+	}
+	entries, err := run.Source.GetEntries(run.Context, deletedRangesPrefix+j.ID)
+	if err != nil || entries[0].IsTombstone() {
+		return nil, err
+	}
+	decoder := codec.NewDecoder(entries[0].Value)
+	ranges := codec.GetList(decoder, (*codec.Decoder).GetRange)
+	if err := decoder.FinishDecoding(); err != nil {
+		return nil, fmt.Errorf("the deleted ranges of job %q: %w", j.ID, err)
+	}
+	return keyrange.NewSet(ranges...), nil
+}
+
+func (j *Job) addDeletedRanges(run *engine.Run, added keyrange.Set) error {
+	stored, err := j.readDeletedRanges(run)
+	if err != nil || j.State != StateRunning || len(added.SubtractSet(stored)) == 0 {
+		return err
+	}
+	for ranges := keyrange.NewSet(slices.Concat(stored, added)...); ; ranges = CoarsenRanges(ranges, len(ranges)/2) {
+		var encoder codec.Encoder
+		if codec.PutList(&encoder, ranges, (*codec.Encoder).PutRange); len(encoder.Bytes) <= maxDeletedRangesSize {
+			run.Transaction.AddWrite(head.Write{Operation: head.OperationPut, Key: deletedRangesPrefix + j.ID, Value: string(encoder.Bytes)})
+			return nil
 		}
-		if deletedKey = ""; needsMore && version.IsTombstone() && log.HasVersion(&version) {
-			deletedKey = version.Key
+	}
+}
+
+// deleteObsoleteRanges deletes the deleted ranges of the jobs that version 0.5 has stopped. It does not know those keys.
+func deleteObsoleteRanges(run *engine.Run) error {
+	entries, err := run.Source.GetRange(run.Context, read.Scan{Keys: keyrange.ForPrefix(deletedRangesPrefix), OmitsValues: true})
+	for _, entry := range entries {
+		record, err := readRecord(run, entry.Key[len(deletedRangesPrefix):])
+		if err != nil {
+			return err
 		}
-		return needsMore
-	})
-	if err == nil && deletedKey != "" {
-		visit(deletedKey)
+		if record.State != StateRunning {
+			run.Transaction.AddWrite(head.Write{Operation: head.OperationDelete, Key: entry.Key})
+		}
 	}
 	return err
 }

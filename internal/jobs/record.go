@@ -22,6 +22,8 @@ const (
 	removalDefinitionPrefix = unfinishedPrefix + "d"
 	importDefinitionPrefix  = unfinishedPrefix + "i"
 	progressPrefix          = unfinishedPrefix + "p"
+	keptCountPrefix         = unfinishedPrefix + "k"
+	deletedRangesPrefix     = unfinishedPrefix + "x"
 )
 
 // GetUnfinishedKeys returns the keys that hold the definitions and the progress of jobs.
@@ -66,21 +68,24 @@ type Definition struct {
 	Scope       keyrange.Set
 	Description string
 	Parameters  json.RawMessage
-	// Predecessors has the IDs of the interrupted jobs that overlapped an import or restore at its start.
+	// Predecessors has the IDs of the jobs whose keys an import or restore has taken over at its start.
 	Predecessors []string
+	// SourceTimestamp, if not 0, is the earlier time whose state the job reads.
+	SourceTimestamp uint64
 }
 
 // storedDefinition is the JSON form of a Definition, whose keys are binary.
 type storedDefinition struct {
-	Keys         [][]byte        `json:"keys,omitempty"`
-	Ranges       [][2][]byte     `json:"ranges,omitempty"`
-	Description  string          `json:"description,omitempty"`
-	Parameters   json.RawMessage `json:"parameters,omitempty"`
-	Predecessors []string        `json:"predecessors,omitempty"`
+	Keys            [][]byte        `json:"keys,omitempty"`
+	Ranges          [][2][]byte     `json:"ranges,omitempty"`
+	Description     string          `json:"description,omitempty"`
+	Parameters      json.RawMessage `json:"parameters,omitempty"`
+	Predecessors    []string        `json:"predecessors,omitempty"`
+	SourceTimestamp uint64          `json:"source_timestamp,omitempty"`
 }
 
 func (j *Job) writeDefinition(transaction *txn.Transaction) error {
-	stored := storedDefinition{Description: j.Description, Parameters: j.Parameters, Predecessors: j.Predecessors}
+	stored := storedDefinition{Description: j.Description, Parameters: j.Parameters, Predecessors: j.Predecessors, SourceTimestamp: j.SourceTimestamp}
 	for _, keys := range j.Scope {
 		if keys.IsSingleKey() {
 			stored.Keys = append(stored.Keys, []byte(keys.Start))
@@ -105,10 +110,10 @@ func decodeDefinition(entry tree.Entry) (Definition, error) {
 	for _, bounds := range stored.Ranges {
 		ranges = append(ranges, keyrange.Range{Start: string(bounds[0]), End: string(bounds[1])})
 	}
-	return Definition{keyrange.NewSet(ranges...), stored.Description, stored.Parameters, stored.Predecessors}, err
+	return Definition{keyrange.NewSet(ranges...), stored.Description, stored.Parameters, stored.Predecessors, stored.SourceTimestamp}, err
 }
 
-func decodeEntry[T storedDefinition | Record](entry tree.Entry) (decoded T, _ error) {
+func decodeEntry[T storedDefinition | Record | int64](entry tree.Entry) (decoded T, _ error) {
 	if err := json.Unmarshal([]byte(entry.Value), &decoded); err != nil {
 		return decoded, fmt.Errorf("%w: the value of job key %q: %w", failure.ErrCorrupt, entry.Key, err)
 	}
@@ -143,10 +148,14 @@ func readRecord(run *engine.Run, id string) (Record, error) {
 	return decodeRecord(entries[0])
 }
 
-// writeRecord also deletes the definition, the progress and the batch log of a finished job.
+// writeRecord also deletes the other keys of the job that its new state does not need.
 func writeRecord(transaction *txn.Transaction, record Record) error {
 	encoded, err := json.Marshal(record)
 	transaction.AddWrite(head.Write{Operation: head.OperationPut, Key: recordPrefix + record.ID, Value: string(encoded)})
+	if record.State != StateRunning && !record.Kind.IsRemoval() {
+		transaction.AddWrite(head.Write{Operation: head.OperationDelete, Key: deletedRangesPrefix + record.ID})
+		transaction.AddWrite(head.Write{Operation: head.OperationDelete, Key: keptCountPrefix + record.ID})
+	}
 	if record.State.IsFinished() {
 		transaction.AddWrite(head.Write{Operation: head.OperationDelete, Key: record.getDefinitionKey()})
 		transaction.AddWrite(head.Write{Operation: head.OperationDelete, Key: progressPrefix + record.ID})

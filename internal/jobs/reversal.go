@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"slices"
 
 	"github.com/nuvola-fleet/ledger/internal/base/background"
 	"github.com/nuvola-fleet/ledger/internal/base/failure"
@@ -17,31 +16,36 @@ import (
 // reversalPageSize bounds the earlier values that a ReversalScan holds.
 const reversalPageSize = 128
 
-// Reversal is a key whose current version a job has written.
+// Reversal is a key that a job has written, and that has no later commit.
 type Reversal struct {
-	// Current may lack its value. Earlier precedes the job's consecutive versions.
+	// Current may lack its value. Earlier is the version that the job has replaced at FirstTimestamp.
 	Current, Earlier tree.Entry
-	// EarlierCompanion is the version of the key with ReversalScan.CompanionSuffix at the time of Earlier.
+	FirstTimestamp   uint64
+	// EarlierCompanion is the last version that the key with ReversalScan.CompanionSuffix had beside Earlier, or a tombstone.
 	EarlierCompanion tree.Entry
 
-	// first is the oldest of the job's consecutive versions.
-	first  tree.Entry
-	isLost bool
+	// isInsertion means that Earlier is known to be a tombstone. isLost means that Earlier has been erased or trimmed.
+	isInsertion, isLost bool
 }
+
+// GetChange returns the argument of Batch.CheckCutoff.
+func (r *Reversal) GetChange() Change { return Change{r.Current.Key, r.Current.Timestamp} }
 
 // CancellationResult is the stored result of a canceled import or restore.
 type CancellationResult struct {
-	// UnrevertedCount counts the keys that keep the job's version, because the one before it has been erased or trimmed.
+	// UnrevertedCount counts the keys that keep the job's version, because the one before it has been erased or trimmed, or conflicts.
 	UnrevertedCount int64 `json:"unreverted_count"`
-	// IsCountIncomplete means that a retention policy has removed versions from after the job's start. A key
-	// that the job has deleted may then have no version left, and stays deleted without being counted.
+	// ConflictCount counts those of them whose earlier value has a unique value that another record has taken.
+	ConflictCount int64 `json:"conflict_count,omitempty"`
+	// IsCountIncomplete means that versions from after the job's start are missing, as in a restored backup without history.
+	// A key that the job has deleted may then have no version left, and stays deleted without being counted.
 	IsCountIncomplete bool `json:"is_count_incomplete,omitempty"`
 }
 
 // ReversalScan finds what the cancellation of a job has to write. The versions of a cancellation
 // are not in the batch log, so a scan after an interruption finds only the remaining keys.
 type ReversalScan struct {
-	// Job is in StateCanceling. Keys is a part of its scope.
+	// Keys is a part of the scope of Job.
 	Job  *Job
 	Keys keyrange.Set
 	// IsDerivedKey, if set, selects the keys that the writes of other keys maintain.
@@ -52,56 +56,32 @@ type ReversalScan struct {
 	Result CancellationResult
 }
 
-// VisitReversals passes the reversals to visit in key order. The batch that writes one must check that Current is still current.
+// VisitReversals passes the reversals to visit in key order. The batch that writes one must call Batch.CheckCutoff.
 func (s *ReversalScan) VisitReversals(ctx context.Context, visit func(Reversal) error) error {
-	log := s.Job.NewBatchLog()
+	log := s.Job.newBatchLog()
 	s.Result = CancellationResult{}
-	if batchCount, err := log.LoadAllBatches(ctx); err != nil || batchCount == 0 {
+	if err := s.Job.Engine.RunStep(ctx, stepName, log.scanBatches); err != nil || !log.hasOrigin(originOwn) && !log.hasOrigin(originInsertion) {
 		return err
 	}
 	var page []Reversal
 	var visitErr error
-	addVersion := func(version tree.Entry) bool {
-		last := len(page) - 1
-		switch isOwn, followsOwn := log.HasVersion(&version), last >= 0 && page[last].Current.Key == version.Key; {
-		case followsOwn && isOwn:
-			page[last].Current = version
-		case followsOwn:
-			page = page[:last]
-		case isOwn && (s.IsDerivedKey == nil || !s.IsDerivedKey(version.Key)):
-			if len(page) == reversalPageSize {
-				visitErr, page = s.visitPage(ctx, log, page, visit), nil
-			}
-			page = append(page, Reversal{Current: version, first: version})
+	hasTrim, err := log.visitHeldKeys(ctx, s.Keys, func(held Reversal) bool {
+		if s.IsDerivedKey == nil || !s.IsDerivedKey(held.Current.Key) {
+			page = append(page, held)
+		}
+		if len(page) == reversalPageSize {
+			visitErr, page = s.visitPage(ctx, page, visit), nil
 		}
 		return visitErr == nil
-	}
-	hasTrim, err := s.Job.scanVersions(ctx, s.Keys, addVersion)
+	})
 	if s.Result.IsCountIncomplete = hasTrim; err != nil || visitErr != nil {
 		return cmp.Or(visitErr, err)
 	}
-	return s.visitPage(ctx, log, page, visit)
+	return s.visitPage(ctx, page, visit)
 }
 
-// scanVersions passes the versions in scope from the cutoff to the present, without their values, to visit until that returns false.
-// hasTrim means that a retention policy may have removed some of them.
-func (j *Job) scanVersions(ctx context.Context, scope keyrange.Set, visit func(tree.Entry) bool) (hasTrim bool, _ error) {
-	timestamp, err := loadMaxCommitTimestamp(ctx, j.Engine, scope)
-	for index, needsMore := 0, true; index < len(scope) && needsMore && err == nil; index++ {
-		var gaps []head.HistoryFloor
-		_, gaps, err = j.Engine.GetReader().ScanVersionsAfter(read.WithoutValues(ctx), scope[index], j.Cutoff, max(timestamp, j.UpdateTimestamp), func(version tree.Entry) bool {
-			needsMore = visit(version)
-			return needsMore
-		})
-		hasTrim = hasTrim || len(slices.DeleteFunc(gaps, head.HistoryFloor.IsErasure)) > 0
-	}
-	return hasTrim, err
-}
-
-func (s *ReversalScan) visitPage(ctx context.Context, log *BatchLog, page []Reversal, visit func(Reversal) error) error {
-	err := background.RunParallel(ctx, len(page), func(ctx context.Context, index int) error {
-		return s.loadEarlierVersion(ctx, &page[index], log.isInsertion[page[index].first.Transaction])
-	})
+func (s *ReversalScan) visitPage(ctx context.Context, page []Reversal, visit func(Reversal) error) error {
+	err := background.RunParallel(ctx, len(page), func(ctx context.Context, index int) error { return s.loadEarlierVersion(ctx, &page[index]) })
 	for index := 0; index < len(page) && err == nil; index++ {
 		if page[index].isLost {
 			s.Result.UnrevertedCount++
@@ -112,18 +92,35 @@ func (s *ReversalScan) visitPage(ctx context.Context, log *BatchLog, page []Reve
 	return err
 }
 
-func (s *ReversalScan) loadEarlierVersion(ctx context.Context, reversal *Reversal, isInsertion bool) error {
-	key := reversal.Current.Key
-	if isInsertion {
-		reversal.Earlier = tree.Entry{Key: key, Flags: tree.FlagTombstone}
+func (s *ReversalScan) loadEarlierVersion(ctx context.Context, reversal *Reversal) (err error) {
+	if reversal.isInsertion {
+		reversal.Earlier = tree.Entry{Key: reversal.Current.Key, Flags: tree.FlagTombstone}
 		return nil
 	}
-	entries, err := s.Job.Engine.GetReader().NewSnapshotSession(read.NewSnapshot(reversal.first.Timestamp-1), nil).GetEntries(ctx, key, key+s.CompanionSuffix)
+	// The floor of an erasure can cover keys that it has not erased. One that it has erased would have no version of the job.
+	reader := s.Job.Engine.GetReader()
+	reader.AcceptsErasures = true
+	reversal.Earlier, reversal.EarlierCompanion, err = LoadReplacedVersion(ctx, reader, reversal.Current.Key, s.CompanionSuffix, reversal.FirstTimestamp)
 	if reversal.isLost = errors.Is(err, failure.ErrHistoryUnavailable); reversal.isLost {
 		return nil
 	}
-	if err == nil {
-		reversal.Earlier, reversal.EarlierCompanion = entries[0], entries[1]
-	}
 	return err
+}
+
+// LoadReplacedVersion returns the version of key that has ended at endTimestamp, or read.ErrVersionErased. companion is the version
+// of key+companionSuffix just before that time. It is a tombstone if it has been erased, which says nothing about version.
+func LoadReplacedVersion(ctx context.Context, reader read.Reader, key, companionSuffix string, endTimestamp uint64) (version, companion tree.Entry, _ error) {
+	snapshot := read.NewSnapshot(endTimestamp - 1)
+	entries, err := reader.NewSnapshotSession(snapshot, nil).GetEntries(ctx, key, key+companionSuffix)
+	if errors.Is(err, read.ErrVersionErased) {
+		entries, err = reader.NewSnapshotSession(snapshot, nil).GetEntries(ctx, key)
+		entries = append(entries, tree.Entry{Flags: tree.FlagTombstone})
+	}
+	switch {
+	case err != nil:
+		return version, companion, err
+	case entries[0].Flags&head.FlagErased != 0:
+		return version, companion, read.ErrVersionErased
+	}
+	return entries[0], entries[1], nil
 }

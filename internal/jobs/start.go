@@ -27,8 +27,12 @@ type Request struct {
 	// Parameters is the stored input. InputDigest identifies any other input.
 	Parameters  json.RawMessage
 	InputDigest string
-	// KeepsRawImports lets the overlapping jobs of KindImport continue. It is for one that replaces no value.
+	// SourceTimestamp is that of the Definition.
+	SourceTimestamp uint64
+	// KeepsRawImports lets the overlapping jobs of KindImport continue, unless their IDs are in HolderIDs, which
+	// PrepareStart may fill. The batches must then leave the keys of those jobs alone: see ReadHolders.
 	KeepsRawImports bool
+	HolderIDs       map[string]bool
 	// PrepareStart, if not nil, is called if no job has ID. After an error, no job is stored. firstBatch, if not nil, runs in the
 	// transaction that starts the job, so no commit lies between its writes and the cutoff.
 	PrepareStart func(context.Context) (firstBatch func(*Batch) error, err error)
@@ -109,9 +113,9 @@ func (r Request) createJob(ctx context.Context, e *engine.Engine) (job *Job, err
 		if job, err = readJob(run, r.ID); !errors.Is(err, failure.ErrNotFound) {
 			return err
 		}
-		job = &Job{Record: r.newRecord(), Definition: Definition{Scope: r.Scope, Description: r.Description, Parameters: r.Parameters}, Engine: e}
+		job = &Job{Record: r.newRecord(), Definition: Definition{Scope: r.Scope, Description: r.Description, Parameters: r.Parameters, SourceTimestamp: r.SourceTimestamp}, Engine: e}
 		run.Transaction.RequireCommitAfter(minCutoff)
-		if err := job.writeStart(run, r.KeepsRawImports); err != nil || firstBatch == nil {
+		if err := job.writeStart(run, r.keepsJob); err != nil || firstBatch == nil {
 			return err
 		}
 		return firstBatch(&Batch{run, job})
@@ -122,15 +126,20 @@ func (r Request) createJob(ctx context.Context, e *engine.Engine) (job *Job, err
 	return job, err
 }
 
+// keepsJob reports whether earlier, an overlapping import or restore, continues beside the job of r.
+func (r Request) keepsJob(earlier *Job) bool {
+	return r.KeepsRawImports && earlier.Kind == KindImport && !r.HolderIDs[earlier.ID]
+}
+
 // writeStart stores j, and interrupts the imports and restores that overlap it.
-func (j *Job) writeStart(run *engine.Run, keepsRawImports bool) error {
+func (j *Job) writeStart(run *engine.Run, keepsJob func(*Job) bool) error {
 	// Overlapping removals are safe beside each other, so their starts need not conflict.
 	if !j.Kind.IsRemoval() {
 		if err := j.requireNoRemoval(run); err != nil {
 			return err
 		}
 	}
-	if err := j.interruptImports(run, keepsRawImports); err != nil {
+	if err := j.interruptImports(run, keepsJob); err != nil {
 		return err
 	}
 	if err := j.writeDefinition(run.Transaction); err != nil {

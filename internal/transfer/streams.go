@@ -164,8 +164,7 @@ func ListGapReversals(ctx context.Context, reader read.Reader, keys keyrange.Set
 
 // CommitMarkers commits writes, which have no values, in as many batches of job as they need.
 func CommitMarkers(ctx context.Context, job *jobs.Job, writes []head.Write) error {
-	const maxWriteCount = 1024
-	for chunk := range slices.Chunk(writes, maxWriteCount) {
+	for chunk := range slices.Chunk(writes, maxMarkerCount) {
 		_, err := job.RunBatch(ctx, func(batch *jobs.Batch) error {
 			batch.LogVersions(false)
 			return WriteMarkers(batch.Run, chunk...)

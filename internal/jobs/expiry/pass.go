@@ -1,7 +1,7 @@
 // Package expiry deletes the records of a table whose time in an index has passed.
 //
 // Safety depends only on the transactions of a pass: each reads the record, and deletes it if the time in that version is
-// before the clocks of both the instance and the store, and no unfinished job has written it.
+// before the clocks of both the instance and the store.
 // Any count of passes may run at once. election.go only avoids that.
 package expiry
 
@@ -31,23 +31,16 @@ var (
 	minDueValue = timeCodec.EncodeKey(time.Unix(0, 1))
 )
 
-const (
-	// skipDuration is how long the passes of an instance leave out a record that they could not delete.
-	skipDuration = time.Minute
-	// maxJobDelay is how long an import or restore postpones the expiry of its keys. It may have been abandoned.
-	maxJobDelay = time.Hour
-	// maxPostponedCount bounds the additional entries that a round lists after one with postponed records.
-	maxPostponedCount = 8192
-)
+// skipDuration is how long the passes of an instance leave out a record that they could not delete.
+const skipDuration = time.Minute
 
 // sweeper runs the passes of one index. It is not safe for concurrent use.
 type sweeper struct {
 	engine  *engine.Engine
 	index   *catalog.IndexDeclaration
 	deleter recordbatch.Deleter
-	// dueValues has the encoded times that are due at roundTime, the start of the current round.
+	// dueValues has the encoded times that are due at the start of the current round.
 	dueValues keyrange.Range
-	roundTime time.Time
 	// oldestDueTime is that of the first entry that the last round has listed, or nil if there was none.
 	oldestDueTime atomic.Pointer[time.Time]
 
@@ -87,7 +80,7 @@ func (s *sweeper) runPass(ctx context.Context, mayContinue func() bool) error {
 	}
 	for start, limit := minDueValue, s.deleter.GetRoundSize(); ; {
 		now, isKnown := s.engine.GetResolver().Store.GetConfirmedTime()
-		s.roundTime, s.dueValues = now, keyrange.Range{Start: minDueValue, End: timeCodec.EncodeKey(now)}
+		s.dueValues = keyrange.Range{Start: minDueValue, End: timeCodec.EncodeKey(now)}
 		if !isKnown || start >= s.dueValues.End {
 			return nil
 		}
@@ -96,32 +89,12 @@ func (s *sweeper) runPass(ctx context.Context, mayContinue func() bool) error {
 			return err
 		}
 		listedCount := len(keys)
-		if keys, err = s.omitPostponedKeys(ctx, keys); err != nil {
-			return err
-		}
+		keys = slices.DeleteFunc(keys, func(key string) bool { return s.skippedKeys[key] })
 		if err := s.deleter.DeleteRecords(ctx, keys); err != nil || !mayContinue() || listedCount < limit {
 			return err
 		}
-		start, limit = next, s.deleter.GetRoundSize()+min(2*(listedCount-len(keys)), maxPostponedCount)
+		start, limit = next, s.deleter.GetRoundSize()
 	}
-}
-
-// isPostponed reports whether job is a running import or restore of key. Such a job stops at a key
-// that another commit has changed since its start, and its operator can stop every writer but the expiry.
-func (s *sweeper) isPostponed(job *jobs.Job, key string) bool {
-	return !job.Kind.IsRemoval() && job.State == jobs.StateRunning && s.roundTime.Sub(time.UnixMicro(int64(job.Cutoff))) < maxJobDelay && job.Scope.ContainsKey(key)
-}
-
-// omitPostponedKeys removes the skipped and the postponed records, so that no round reads them.
-func (s *sweeper) omitPostponedKeys(ctx context.Context, keys []string) ([]string, error) {
-	if keys = slices.DeleteFunc(keys, func(key string) bool { return s.skippedKeys[key] }); len(keys) == 0 {
-		return nil, nil
-	}
-	err := jobs.ListJobs(ctx, s.engine, false, func(job *jobs.Job) bool {
-		keys = slices.DeleteFunc(keys, func(key string) bool { return s.isPostponed(job, key) })
-		return true
-	})
-	return keys, err
 }
 
 // listDueRecords returns the keys of up to limit records whose entries are due, from start on, and the start of the next round.
@@ -154,33 +127,17 @@ func (s *sweeper) getLagSeconds() float64 {
 	return 0
 }
 
-// selectDueRecords reads the jobs again, because one may have started since omitPostponedKeys. It also skips the
-// versions that a cancellation can still revert. Their deletion would be a later commit, which it keeps.
 func (s *sweeper) selectDueRecords(run *engine.Run, records []tree.Entry) (due []tree.Entry, _ error) {
-	var keys []string
 	for _, record := range records {
 		isDue, err := s.isRecordDue(indexing.GetRunState(run), record)
 		if err != nil {
 			return nil, err
 		}
 		if isDue {
-			due, keys = append(due, record), append(keys, record.Key)
+			due = append(due, record)
 		}
 	}
-	imports, err := jobs.ReadRevertibleJobs(run, keyrange.NewKeySet(keys...))
-	isKept := map[string]bool{}
-	for _, job := range imports {
-		due = slices.DeleteFunc(due, func(record tree.Entry) bool { return s.isPostponed(job, record.Key) })
-		revertible, err := job.SelectOwnVersions(run.Context, due)
-		if err != nil {
-			return nil, err
-		}
-		for _, record := range revertible {
-			isKept[record.Key] = true
-			s.skipRecord(record.Key, nil)
-		}
-	}
-	return slices.DeleteFunc(due, func(record tree.Entry) bool { return isKept[record.Key] }), err
+	return due, jobs.LogExpiry(run, due)
 }
 
 // isRecordDue computes the time from the version that the transaction has read, so a renewal since the listing keeps the record.

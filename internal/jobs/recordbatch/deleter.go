@@ -64,17 +64,18 @@ func (d *Deleter) DeleteRange(ctx context.Context, scan read.Scan) error {
 		}
 		return true, d.DeleteRecords(ctx, keys)
 	})
-	if err != nil || scan.Limit == 0 {
+	if err != nil {
 		return err
 	}
+	// A job may have started during the call, and have deleted records before their page was read.
 	return d.repeatRevertibleDeletions(ctx, passedKeys)
 }
 
-// repeatRevertibleDeletions keeps the cancellation of a job from returning records in scope.
+// repeatRevertibleDeletions keeps the unfinished jobs, and their cancellations, from writing the absent records in scope.
 func (d *Deleter) repeatRevertibleDeletions(ctx context.Context, scope keyrange.Range) (err error) {
 	for hasMore := true; hasMore && err == nil; {
 		_, err = jobs.CommitTransaction(ctx, d.Engine, func(run *engine.Run) error {
-			keys, err := jobs.ListRevertibleDeletions(run, scope, d.Table.HasRecordKey, maxBatchSize)
+			keys, err := indexing.NewRangeDeletion(d.Table, scope).NotifyJobsInBatch(run, maxBatchSize)
 			for _, key := range keys {
 				indexing.GetRunState(run).DeleteRecord(d.Table, key)
 			}

@@ -241,5 +241,9 @@ func (r Remover) trimHistory(ctx context.Context, policy *Policy, purge head.Pur
 			return err
 		}
 	}
-	return r.TrimVersions(ctx, purge)
+	purges, err := r.excludeProtectedHistory(ctx, policy, purge)
+	if err != nil {
+		return err
+	}
+	return r.TrimVersions(ctx, purges...)
 }

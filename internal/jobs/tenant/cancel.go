@@ -3,66 +3,69 @@ package tenant
 import (
 	"context"
 	"encoding/json"
-	"slices"
+	"fmt"
 
 	"github.com/nuvola-fleet/ledger/internal/catalog"
-	"github.com/nuvola-fleet/ledger/internal/format/head"
-	"github.com/nuvola-fleet/ledger/internal/format/streams"
 	"github.com/nuvola-fleet/ledger/internal/jobs"
 	"github.com/nuvola-fleet/ledger/internal/transfer"
 )
 
 // revertChanges is the jobs.Handler.Revert of imports and restores.
 func revertChanges(ctx context.Context, job *jobs.Job) (json.RawMessage, error) {
+	return commitPlan(ctx, job, func(ctx context.Context, _ uint64) (changePlan, error) { return planCancellation(ctx, job) })
+}
+
+// checkCancellation is the jobs.Handler.CheckRevert of imports and restores. Only an index that
+// is newer than the job can keep the earlier values from returning.
+func checkCancellation(ctx context.Context, job *jobs.Job) error {
+	c, err := catalog.LoadCatalog(ctx, job.Engine)
+	if err != nil || c.Timestamp <= job.Cutoff {
+		return err
+	}
+	plan, err := planCancellation(ctx, job)
+	if plan.Close(ctx); err != nil {
+		return fmt.Errorf("job %q is unchanged, because its cancellation would fail: %w", job.ID, err)
+	}
+	return nil
+}
+
+// planCancellation checks the reversals of job. The caller must close the result.
+func planCancellation(ctx context.Context, job *jobs.Job) (changePlan, error) {
 	r, _, err := decodeParameters(job)
 	if err != nil {
-		return nil, err
+		return changePlan{}, err
 	}
 	snapshot, err := openParentSnapshot(ctx, r, job.Cutoff)
 	if err != nil {
-		return nil, err
+		return changePlan{}, err
 	}
-	writer := NewParentWriter(snapshot, nil)
-	defer writer.Close(ctx)
-	writer.setJob(job)
-	scan := &jobs.ReversalScan{Job: job, Keys: job.Scope, CompanionSuffix: catalog.ManifestSuffix, IsDerivedKey: func(key string) bool {
+	writer := NewParentWriter(snapshot, getTables(ctx))
+	writer.isCancellation = true
+	cancellation := &transfer.Cancellation{ReversalScan: jobs.ReversalScan{Job: job, Keys: job.Scope, CompanionSuffix: catalog.ManifestSuffix, IsDerivedKey: func(key string) bool {
 		// The only error is that of a dropped table, which has nothing to revert.
 		isManifest, err := snapshot.Finder.IsManifestKey(key)
 		return isManifest || err != nil
-	}}
-	markers := map[string]bool{}
+	}}}
 	source := func(ctx context.Context, visit func(ParentRecord) error) error {
-		return scan.VisitReversals(ctx, func(reversal jobs.Reversal) error {
-			if key := reversal.Current.Key; r.Parent.GetLogKeys().ContainsKey(key) && streams.IsMarkerKey(key) {
-				markers[key] = true
-				return nil
-			}
-			record, err := snapshot.addIndexValues(ctx, reversal.Earlier, reversal.EarlierCompanion.Value)
+		return cancellation.VisitRecords(ctx, func(reversal jobs.Reversal) error {
+			record, err := snapshot.addIndexValues(ctx, reversal.Earlier, reversal.EarlierCompanion.Value, reversal.FirstTimestamp)
 			if record.replacedTimestamp = reversal.Current.Timestamp; err != nil {
 				return err
 			}
 			return visit(record)
 		})
 	}
-	if _, err := writer.CheckChanges(ctx, source); err != nil {
-		return nil, err
-	}
-	if _, err := writer.commitChanges(ctx, source); err != nil {
-		return nil, err
-	}
-	// The markers come last, so that no listing skips an event that has not returned yet.
-	if len(markers) > 0 {
-		timestamp, err := getCurrentTimestamp(ctx, r)
-		if err != nil {
+	_, err = writer.CheckChanges(ctx, source)
+	return changePlan{writer, func(ctx context.Context) (json.RawMessage, error) {
+		if _, err := writer.commitChanges(ctx, source); err != nil {
 			return nil, err
 		}
-		writes, err := transfer.ListGapReversals(ctx, job.Engine.GetReader(), job.Scope.IntersectRange(r.Parent.GetLogKeys()), job.Cutoff, timestamp)
-		if err == nil {
-			err = transfer.CommitMarkers(ctx, job, slices.DeleteFunc(writes, func(write head.Write) bool { return !markers[write.Key] }))
-		}
-		if err != nil {
+		if err := cancellation.RevertMarkers(ctx); err != nil {
 			return nil, err
 		}
-	}
-	return json.Marshal(scan.Result)
+		result := cancellation.Result
+		result.ConflictCount = writer.conflictCount.Load()
+		result.UnrevertedCount += result.ConflictCount
+		return json.Marshal(result)
+	}}, err
 }

@@ -4,27 +4,32 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math"
-	"slices"
 
 	"github.com/nuvola-fleet/ledger"
-	"github.com/nuvola-fleet/ledger/internal/format/head"
-	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
-	"github.com/nuvola-fleet/ledger/internal/format/tree"
 	"github.com/nuvola-fleet/ledger/internal/indexing"
 	"github.com/nuvola-fleet/ledger/internal/jobs"
 	"github.com/nuvola-fleet/ledger/internal/jobs/recordremoval"
 	"github.com/nuvola-fleet/ledger/internal/transfer"
 	"github.com/nuvola-fleet/ledger/internal/txn"
+	"github.com/nuvola-fleet/ledger/table/tabletype"
 )
 
-// commitBatch halves a transaction that is too large.
+// commitBatch halves a transaction that is too large or, in a cancellation, needs a unique value that another record has.
 func (w *ParentWriter) commitBatch(ctx context.Context, groups []changeGroup) error {
 	changes, err := w.newBatch(groups)
 	if err != nil {
 		return err
 	}
-	switch _, err := w.job.RunBatch(ctx, func(batch *jobs.Batch) error { return w.writeChanges(batch, changes) }); {
+	var writeCount int64
+	_, err = w.job.RunBatch(ctx, func(batch *jobs.Batch) (err error) {
+		writeCount, err = w.writeChanges(batch, changes)
+		return err
+	})
+	switch isConflict := w.isCancellation && errors.As(err, new(*tabletype.UniquenessError)); {
+	case isConflict && len(groups) == 1:
+		w.conflictCount.Add(writeCount)
+		return nil
+	case isConflict:
 	case !errors.Is(err, ledger.ErrTooLarge) || len(changes) == 1:
 		return err
 	case len(groups) == 1:
@@ -37,24 +42,23 @@ func (w *ParentWriter) commitBatch(ctx context.Context, groups []changeGroup) er
 	return w.commitBatch(ctx, groups[len(groups)/2:])
 }
 
-func (w *ParentWriter) writeChanges(batch *jobs.Batch, changes []tableChange) error {
-	// The commit validates these reads, and the history shows the versions that precede them.
-	stored, err := batch.Transaction.GetStoredEntries(batch.Context, listChangedKeys(changes)...)
-	if err != nil {
-		return err
-	}
-	later, err := w.loadLaterVersions(batch.Context, changes, stored)
-	if err != nil {
-		return err
-	}
-	state, hasWrite, isInsertion := indexing.GetRunState(batch.Run), false, true
+func (w *ParentWriter) writeChanges(batch *jobs.Batch, changes []tableChange) (writeCount int64, _ error) {
+	checked := make([]jobs.Change, len(changes))
 	for position, change := range changes {
-		if isWritten, err := w.isChangeWritten(&change.ParentRecord, &stored[position], later[change.Key]); err != nil {
-			return err
+		checked[position] = jobs.Change{Key: change.Key, ReplacedTimestamp: change.replacedTimestamp}
+	}
+	keyStates, err := batch.CheckCutoff(batch.Context, checked)
+	if err != nil {
+		return 0, err
+	}
+	state, isInsertion := indexing.GetRunState(batch.Run), true
+	for position, change := range changes {
+		if isWritten, err := w.isChangeWritten(&change.ParentRecord, &keyStates[position]); err != nil {
+			return 0, err
 		} else if !isWritten {
 			continue
 		}
-		hasWrite, isInsertion = true, isInsertion && stored[position].IsTombstone()
+		writeCount, isInsertion = writeCount+1, isInsertion && keyStates[position].Stored.IsTombstone()
 		write := transfer.NewWrite(&change.Entry)
 		if change.table == nil {
 			state.Transaction.AddWrite(write)
@@ -62,69 +66,30 @@ func (w *ParentWriter) writeChanges(batch *jobs.Batch, changes []tableChange) er
 			state.AddRecordWrite(change.table.TableDeclaration, write, true)
 			state.ChangesByKey[write.Key].IsCopy = true
 		}
-		if change.origin.Timestamp != 0 {
-			state.Transaction.AddWrite(transfer.NewWrite(&tree.Entry{Key: change.Key + txn.OriginSuffix, Value: txn.EncodeOrigin(change.origin)}))
+		if !w.isCancellation && w.Parent.GetIdempotencyKeys().ContainsKey(change.Key) {
+			state.Transaction.AddWrite(newOriginWrite(&change.ParentRecord))
 		}
 	}
-	if hasWrite {
+	if writeCount > 0 {
 		batch.LogVersions(isInsertion)
 	}
-	return nil
-}
-
-// laterVersions describes the versions of a key after the one that its change replaces.
-type laterVersions struct {
-	// hasOwn means that the job has written one. mayBeTrimmed means that a retention policy may have removed one.
-	hasAny, hasOwn, mayBeTrimmed bool
-}
-
-// loadLaterVersions describes the keys of changes, which ascend. A read does not show the versions of a key that has no value.
-func (w *ParentWriter) loadLaterVersions(ctx context.Context, changes []tableChange, stored []tree.Entry) (map[string]laterVersions, error) {
-	var keys []string
-	replacedTimestamps := map[string]uint64{}
-	for position, change := range changes {
-		replacedTimestamp := max(change.replacedTimestamp, w.job.Cutoff)
-		if current := &stored[position]; !recordremoval.HasSameValue(&change.Entry, current) && (current.IsTombstone() || current.Timestamp > replacedTimestamp) {
-			keys, replacedTimestamps[change.Key] = append(keys, change.Key), replacedTimestamp
-		}
-	}
-	if len(keys) == 0 {
-		return nil, nil
-	}
-	span := keyrange.ForKey(keys[0]).ExtendRange(keyrange.ForKey(keys[len(keys)-1]))
-	versions, gaps, err := listVersionsAfter(ctx, w.RecordRange, span, w.job.Cutoff, math.MaxInt, func(version *tree.Entry) bool {
-		replacedTimestamp, isChanged := replacedTimestamps[version.Key]
-		return isChanged && version.Timestamp > replacedTimestamp
-	})
-	if err == nil {
-		err = w.batchLog.LoadBatchesOf(ctx, versions)
-	}
-	// An erasure in the job's scope interrupts the job, so these floors hide no version from after the cutoff.
-	trims, later := head.HistoryFloors(slices.DeleteFunc(gaps, head.HistoryFloor.IsErasure)), map[string]laterVersions{}
-	for _, key := range keys {
-		later[key] = laterVersions{mayBeTrimmed: trims.GetRemovalTimestamp(key, head.RemovalNone) > replacedTimestamps[key]}
-	}
-	for _, version := range versions {
-		later[version.Key] = laterVersions{hasAny: true, hasOwn: later[version.Key].hasOwn || w.batchLog.HasVersion(&version)}
-	}
-	return later, err
+	return writeCount, nil
 }
 
 // isChangeWritten returns ErrParentChanged if the job would have to replace a later commit. A cancellation skips such a key.
-func (w *ParentWriter) isChangeWritten(change *ParentRecord, stored *tree.Entry, later laterVersions) (bool, error) {
-	isUnchanged := later == laterVersions{}
+func (w *ParentWriter) isChangeWritten(change *ParentRecord, state *jobs.KeyState) (bool, error) {
 	switch {
-	case recordremoval.HasSameValue(&change.Entry, stored), later.hasOwn:
+	case recordremoval.HasSameValue(&change.Entry, &state.Stored), state.HasOwnVersion:
 		return false, nil
-	case w.job.State == jobs.StateCanceling:
-		return isUnchanged, nil
+	case w.isCancellation:
+		return state.IsWritable(), nil
 	case w.Parent.GetIdempotencyKeys().ContainsKey(change.Key):
 		// The record of a commit stays, and replaces that of a failed call.
-		return txn.OutranksRecord(&change.Entry, stored), nil
-	case !isUnchanged && !later.hasAny:
-		return false, fmt.Errorf("%w: a retention policy has removed versions of %s since the start of the job", ledger.ErrHistoryUnavailable, w.Parent.DescribeRecord(change.Key))
-	case !isUnchanged:
-		return false, fmt.Errorf("%w: it has written %s since the start of the job", ErrParentChanged, w.Parent.DescribeRecord(change.Key))
+		return txn.OutranksRecord(&change.Entry, &state.Stored), nil
+	case state.HasLaterCommit:
+		return false, fmt.Errorf("%w: it has written or deleted %s since the start of the job", ErrParentChanged, w.Parent.DescribeRecord(change.Key))
+	case state.MayBeTrimmed:
+		return false, fmt.Errorf("%w: versions of %s since the start of the job may be missing", ledger.ErrHistoryUnavailable, w.Parent.DescribeRecord(change.Key))
 	}
 	return true, nil
 }

@@ -54,12 +54,12 @@ func (g *dependencyGraph) addEdge(entry catalog.IndexEntry, holderKey string) er
 	return g.addSize(len(key) + len(holderKey) + len(entry.Value) + edgeOverhead)
 }
 
-// loadChanges takes the change of each node from source. It returns a *UniquenessError for a holder that has none.
+// loadChanges takes the change of each node from source.
 func (g *dependencyGraph) loadChanges(ctx context.Context, source changeSource) error {
 	if len(g.nodes) == 0 {
 		return nil
 	}
-	err := source(ctx, func(change ParentRecord) error {
+	return source(ctx, func(change ParentRecord) error {
 		node := g.nodes[change.Key]
 		if node == nil {
 			return nil
@@ -69,9 +69,10 @@ func (g *dependencyGraph) loadChanges(ctx context.Context, source changeSource) 
 		node.change = change
 		return g.addSize(change.GetSize())
 	})
-	if err != nil {
-		return err
-	}
+}
+
+// requireChanges returns a *UniquenessError for a holder that has no change.
+func (g *dependencyGraph) requireChanges() error {
 	for _, key := range slices.Sorted(maps.Keys(g.nodes)) {
 		if node := g.nodes[key]; node.change.Key == "" {
 			return node.conflict
@@ -83,6 +84,9 @@ func (g *dependencyGraph) loadChanges(ctx context.Context, source changeSource) 
 // visitComponents is the transfer.Source of listComponents.
 func (g *dependencyGraph) visitComponents(_ context.Context, visit func(changeGroup) error) error {
 	for _, component := range g.listComponents() {
+		if component = slices.DeleteFunc(component, func(change ParentRecord) bool { return change.Key == "" }); len(component) == 0 {
+			continue
+		}
 		if err := visit(component); err != nil {
 			return err
 		}

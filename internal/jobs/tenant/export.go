@@ -226,7 +226,7 @@ func (s *ParentSnapshot) visitRecords(ctx context.Context, keys keyrange.Range, 
 		if pending.Key == "" || isOriginKey(s.Parent, pending.Key) {
 			return nil
 		}
-		record, err := s.addIndexValues(ctx, pending, encodedManifest)
+		record, err := s.addIndexValues(ctx, pending, encodedManifest, 0)
 		if err == nil && strings.HasPrefix(pending.Key[len(s.Parent.Prefix):], catalog.IdempotencyTag) {
 			record.origin, err = loadOrigin(ctx, s.RecordRange, &pending, nextKey, s.ScanOptions.AsOf.Timestamp)
 		}
@@ -251,8 +251,10 @@ func (s *ParentSnapshot) visitRecords(ctx context.Context, keys keyrange.Range, 
 	return visitPending("", "")
 }
 
-// addIndexValues returns entry with its values in the indexes that have been complete since the snapshot.
-func (s *ParentSnapshot) addIndexValues(ctx context.Context, entry tree.Entry, encodedManifest string) (ParentRecord, error) {
+// addIndexValues returns entry, a version in the snapshot, with its values in the indexes that have been complete since then.
+// endTimestamp, if not 0, is when entry was replaced, and encodedManifest is of that time. It then also adds the indexes that were
+// complete by that time, and omits those on fields, whose values this database computes.
+func (s *ParentSnapshot) addIndexValues(ctx context.Context, entry tree.Entry, encodedManifest string, endTimestamp uint64) (ParentRecord, error) {
 	record := ParentRecord{Entry: entry}
 	table, err := s.Finder.FindTable(entry.Key)
 	if table == nil || entry.IsTombstone() || s.declared[table.Name] != nil {
@@ -263,11 +265,11 @@ func (s *ParentSnapshot) addIndexValues(ctx context.Context, entry tree.Entry, e
 		return record, err
 	}
 	for _, index := range table.ListIndexesAndAggregates() {
-		if index.Stored.State != tabletype.IndexReady || index.Stored.ReadyTimestamp > s.ScanOptions.AsOf.Timestamp {
-			continue
-		}
 		var values []string
-		switch position := m.FindSection(index); {
+		switch position, readyTimestamp := m.FindSection(index), index.Stored.ReadyTimestamp; {
+		case index.Stored.State != tabletype.IndexReady, endTimestamp != 0 && index.Fields != nil,
+			readyTimestamp > s.ScanOptions.AsOf.Timestamp && (position < 0 || readyTimestamp >= endTimestamp):
+			continue
 		case index.Aggregate != nil: // An import needs only its definition.
 		case position >= 0:
 			values = m[position].Values

@@ -2,6 +2,7 @@ package tenant
 
 import (
 	"context"
+	"slices"
 
 	"github.com/nuvola-fleet/ledger/internal/catalog"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
@@ -30,25 +31,25 @@ func (j *parentRestore) isLaterDeletion(version *tree.Entry) bool {
 
 // visitDeletedRecords is a changeSource.
 func (j *parentRestore) visitDeletedRecords(ctx context.Context, visit func(ParentRecord) error) error {
-	// commit is the last record of a commit among the versions read.
+	// commit is the last version read if that is the record of a commit. deleted has the earlier ones of key that have a later deletion.
 	var commit tree.Entry
-	isDeleted := false
+	var deleted []tree.Entry
+	key := ""
 	addVersion := func(version tree.Entry) (_ bool, err error) {
-		if isDeleted && version.Key != commit.Key {
-			record := ParentRecord{Entry: commit}
-			if record.origin, err = loadOrigin(ctx, j.RecordRange, &commit, version.Key, j.currentTimestamp); err != nil {
-				return false, err
+		if version.Key != key {
+			if commit.Key == "" {
+				err = j.visitLastRecord(ctx, deleted, version.Key, visit)
 			}
-			commit, isDeleted, err = tree.Entry{}, false, visit(record)
+			commit, deleted, key = tree.Entry{}, nil, version.Key
 		}
 		switch {
 		case isOriginKey(j.Parent, version.Key), read.HasValue(&version) && txn.IsRefusalValue(version.Value):
 		case read.HasValue(&version):
-			commit, isDeleted = version, false
-		case version.Key == commit.Key && j.isLaterDeletion(&version):
-			isDeleted = true
-		default:
-			commit, isDeleted = tree.Entry{}, false
+			commit = version
+		case commit.Key != "" && j.isLaterDeletion(&version):
+			commit, deleted = tree.Entry{}, append(deleted, commit)
+		case !j.isLaterDeletion(&version) || version.Flags&head.FlagErased != 0:
+			commit, deleted = tree.Entry{}, nil
 		}
 		return true, err
 	}
@@ -60,4 +61,23 @@ func (j *parentRestore) visitDeletedRecords(ctx context.Context, visit func(Pare
 		_, err = addVersion(tree.Entry{Flags: tree.FlagTombstone})
 	}
 	return err
+}
+
+// visitLastRecord passes the last of deleted, the versions of one idempotency record, to visit. It omits the copies that
+// follow the snapshot. Their calls have committed in another database, and a cancellation has reverted their effects here.
+func (j *parentRestore) visitLastRecord(ctx context.Context, deleted []tree.Entry, nextKey string, visit func(ParentRecord) error) error {
+	for _, commit := range slices.Backward(deleted) {
+		isCopy, err := isCopiedRecord(ctx, j.RecordRange, &commit)
+		if err != nil {
+			return err
+		}
+		if !isCopy || commit.Timestamp <= j.ScanOptions.AsOf.Timestamp {
+			record := ParentRecord{Entry: commit}
+			if record.origin, err = loadOrigin(ctx, j.RecordRange, &commit, nextKey, j.currentTimestamp); err != nil {
+				return err
+			}
+			return visit(record)
+		}
+	}
+	return nil
 }

@@ -71,7 +71,7 @@ func ImportParent(ctx context.Context, r *recordremoval.RecordRange, input io.Re
 		}
 		j := &parentImport{ParentWriter: NewParentWriter(snapshot, settings.Tables), input: io.NewSectionReader(file, 0, size), overwrites: settings.Overwrites}
 		_, err = j.CheckChanges(ctx, j.visitChanges)
-		return changePlan{j.ParentWriter, j.commitImport}, err
+		return changePlan{j.ParentWriter, encodeReport(j.commitImport)}, err
 	})
 }
 

@@ -28,8 +28,22 @@ import (
 var ErrParentChanged = errors.New("another call has changed the parent")
 
 func init() {
-	jobs.RegisterHandler(jobs.KindImportParent, jobs.Handler{Revert: revertChanges})
-	jobs.RegisterHandler(jobs.KindRestoreParent, jobs.Handler{Revert: revertChanges, Resume: resumeRestore})
+	handler := jobs.Handler{Revert: revertChanges, CheckRevert: checkCancellation, ExplainError: explainError}
+	jobs.RegisterHandler(jobs.KindImportParent, handler)
+	handler.Resume = resumeRestore
+	jobs.RegisterHandler(jobs.KindRestoreParent, handler)
+}
+
+type tablesKey struct{}
+
+// WithTables gives a resumption or a cancellation with ctx the declarations that compute index values.
+func WithTables(ctx context.Context, tables []*catalog.TableDeclaration) context.Context {
+	return context.WithValue(ctx, tablesKey{}, tables)
+}
+
+func getTables(ctx context.Context) []*catalog.TableDeclaration {
+	tables, _ := ctx.Value(tablesKey{}).([]*catalog.TableDeclaration)
+	return tables
 }
 
 // jobParameters is the stored input of an import or restore.
@@ -53,8 +67,18 @@ func decodeParameters(job *jobs.Job) (r *recordremoval.RecordRange, parameters j
 // changePlan is changes that have been checked against the state of the parent at one timestamp.
 type changePlan struct {
 	*ParentWriter
-	// commit makes the changes as ParentWriter.job.
-	commit func(context.Context) (tabletype.ChangeReport, error)
+	// commit makes the changes as ParentWriter.job, and returns the result of the job.
+	commit func(context.Context) (json.RawMessage, error)
+}
+
+func encodeReport(commit func(context.Context) (tabletype.ChangeReport, error)) func(context.Context) (json.RawMessage, error) {
+	return func(ctx context.Context) (json.RawMessage, error) {
+		report, err := commit(ctx)
+		if err != nil {
+			return nil, err
+		}
+		return json.Marshal(report)
+	}
 }
 
 // planner checks the changes from the state at timestamp. The caller must close the result.
@@ -83,6 +107,7 @@ func runJob(ctx context.Context, r *recordremoval.RecordRange, request jobs.Requ
 	record, err := jobs.RunJob(ctx, r.Engine, request, func(ctx context.Context, job *jobs.Job) (json.RawMessage, error) {
 		return commitPlan(ctx, job, func(ctx context.Context, cutoff uint64) (changePlan, error) {
 			if isChecked {
+				isChecked = false
 				if isValid, err := checked.isValidAt(ctx, checkTimestamp, cutoff); isValid || err != nil {
 					return checked, err
 				}
@@ -90,9 +115,15 @@ func runJob(ctx context.Context, r *recordremoval.RecordRange, request jobs.Requ
 			return newPlan(ctx, cutoff)
 		})
 	})
-	switch {
-	case err == nil:
+	if err == nil {
 		err = json.Unmarshal(record.Result, &report)
+	}
+	return report, err
+}
+
+// explainError is the jobs.Handler.ExplainError of imports and restores.
+func explainError(record jobs.Record, err error) error {
+	switch {
 	case errors.Is(err, jobs.ErrSuperseded):
 		err = fmt.Errorf("%w: %w", ErrParentChanged, err)
 	case record.State == jobs.StateRunning && (errors.Is(err, ErrParentChanged) || errors.Is(err, ledger.ErrHistoryUnavailable)):
@@ -100,7 +131,7 @@ func runJob(ctx context.Context, r *recordremoval.RecordRange, request jobs.Requ
 	case record.State == jobs.StateRunning:
 		err = fmt.Errorf("%w; the parent may be partly changed, so repeat the call with the job ID %q, or cancel that job to revert its writes", err, record.ID)
 	}
-	return report, err
+	return err
 }
 
 // planFromPresent returns the changes from the current state, and its timestamp.
@@ -117,19 +148,21 @@ func planFromPresent(ctx context.Context, r *recordremoval.RecordRange, newPlan 
 	}
 }
 
-// commitPlan is the jobs.Runner of newPlan.
-func commitPlan(ctx context.Context, job *jobs.Job, newPlan planner) (json.RawMessage, error) {
-	plan, err := newPlan(ctx, job.Cutoff)
-	defer plan.Close(ctx)
-	if err != nil {
-		return nil, err
+// commitPlan is the jobs.Runner of newPlan. It starts again if the indexes have changed since the plan.
+func commitPlan(ctx context.Context, job *jobs.Job, newPlan planner) (result json.RawMessage, _ error) {
+	for {
+		plan, err := newPlan(ctx, job.Cutoff)
+		if err == nil {
+			plan.job = job
+			result, err = plan.commit(ctx)
+		}
+		if plan.Close(ctx); !errors.Is(err, catalog.ErrSchemaMismatch) || plan.ParentWriter == nil {
+			return result, err
+		}
+		if c, loadErr := catalog.LoadCatalog(ctx, job.Engine); loadErr != nil || c.Version == plan.Finder.Catalog.Version {
+			return nil, err
+		}
 	}
-	plan.setJob(job)
-	report, err := plan.commit(ctx)
-	if err != nil {
-		return nil, err
-	}
-	return json.Marshal(report)
 }
 
 // advanceGeneration refuses the start of a job if another one on the whole parent has started after checkTimestamp.

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/nuvola-fleet/ledger/internal/catalog"
+	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
 	"github.com/nuvola-fleet/ledger/internal/format/tree"
 	"github.com/nuvola-fleet/ledger/internal/format/tupletext"
@@ -38,6 +39,23 @@ func loadOrigin(ctx context.Context, r *recordremoval.RecordRange, record *tree.
 		}
 	}
 	return txn.SelectOrigin(record, &stored)
+}
+
+// newOriginWrite returns the write that accompanies each copy of an idempotency record. It is a deletion if the origin is unknown.
+func newOriginWrite(record *ParentRecord) head.Write {
+	if record.origin.Timestamp == 0 {
+		return head.Write{Operation: head.OperationDelete, Key: record.Key + txn.OriginSuffix}
+	}
+	return head.Write{Operation: head.OperationPut, Key: record.Key + txn.OriginSuffix, Value: txn.EncodeOrigin(record.origin)}
+}
+
+// isCopiedRecord reports whether an import or restore has written record, a version of an idempotency record.
+func isCopiedRecord(ctx context.Context, r *recordremoval.RecordRange, record *tree.Entry) (isCopy bool, _ error) {
+	_, _, err := r.Engine.GetReader().ScanVersionsAfter(ctx, keyrange.ForKey(record.Key+txn.OriginSuffix), record.Timestamp-1, record.Timestamp, func(origin tree.Entry) bool {
+		isCopy = origin.Transaction == record.Transaction
+		return !isCopy
+	})
+	return isCopy, err
 }
 
 func formatOrigin(origin txn.Origin) map[string][]json.RawMessage {

@@ -44,7 +44,7 @@ func RestoreParent(ctx context.Context, db *ledger.DB, r *recordremoval.RecordRa
 		return plan, err
 	}
 	if !settings.DryRun {
-		return runJob(ctx, r, jobs.Request{ID: settings.JobID, Kind: jobs.KindRestoreParent}, parameters, newPlan)
+		return runJob(ctx, r, jobs.Request{ID: settings.JobID, Kind: jobs.KindRestoreParent, SourceTimestamp: timestamp}, parameters, newPlan)
 	}
 	currentTimestamp, err := getCurrentTimestamp(ctx, r)
 	if err != nil {
@@ -55,14 +55,14 @@ func RestoreParent(ctx context.Context, db *ledger.DB, r *recordremoval.RecordRa
 	return report, err
 }
 
-// resumeRestore is a jobs.Runner. It has no declarations, so it takes all index values from the history.
+// resumeRestore is a jobs.Runner.
 func resumeRestore(ctx context.Context, job *jobs.Job) (json.RawMessage, error) {
 	r, parameters, err := decodeParameters(job)
 	if err != nil {
 		return nil, err
 	}
 	return commitPlan(ctx, job, func(ctx context.Context, cutoff uint64) (changePlan, error) {
-		plan, _, err := planRestore(ctx, nil, r, parameters, nil, cutoff)
+		plan, _, err := planRestore(ctx, nil, r, parameters, getTables(ctx), cutoff)
 		return plan, err
 	})
 }
@@ -74,7 +74,7 @@ func planRestore(ctx context.Context, db *ledger.DB, r *recordremoval.RecordRang
 		return plan, report, err
 	}
 	j := &parentRestore{ParentWriter: NewParentWriter(snapshot, tables), currentTimestamp: currentTimestamp}
-	plan = changePlan{j.ParentWriter, j.commitRestore}
+	plan = changePlan{j.ParentWriter, encodeReport(j.commitRestore)}
 	if j.selected, err = j.selectCollections(ctx, db, parameters.Excluded, false); err != nil {
 		return plan, report, err
 	}
@@ -107,7 +107,7 @@ func (j *parentRestore) visitChanges(ctx context.Context, visit func(ParentRecor
 	timestamp := j.ScanOptions.AsOf.Timestamp
 	j.erasedCount = 0
 	for _, keys := range j.selected {
-		var page []tree.Entry
+		var page []changedKey
 		var gaps []head.HistoryFloor
 		pageSize, byteCount := catalog.MinPageSize, 0
 		err := catalog.ConsumeEntries(func(visit func(tree.Entry) bool) (err error) {
@@ -118,14 +118,15 @@ func (j *parentRestore) visitChanges(ctx context.Context, visit func(ParentRecor
 			if isManifest, _ := j.Finder.IsManifestKey(version.Key); isManifest || j.Parent.GetGenerationKeys().ContainsKey(version.Key) {
 				return true, nil
 			}
+			changed := changedKey{version, max(version.Timestamp, timestamp+1)}
 			if last := len(page) - 1; last >= 0 && page[last].Key == version.Key {
-				version.Flags |= page[last].Flags & head.FlagExpired
+				changed.Flags, changed.firstTimestamp = changed.Flags|page[last].Flags&head.FlagExpired, page[last].firstTimestamp
 				page = page[:last]
 			} else if len(page) >= pageSize || byteCount >= catalog.TargetPageBytes {
 				pageSize, err = j.comparePage(ctx, page, visit)
 				page, byteCount = nil, 0
 			}
-			page, byteCount = append(page, version), byteCount+version.GetSize()
+			page, byteCount = append(page, changed), byteCount+version.GetSize()
 			return true, err
 		})
 		if err == nil && len(gaps) > 0 {
@@ -142,10 +143,16 @@ func (j *parentRestore) visitChanges(ctx context.Context, visit func(ParentRecor
 	return nil
 }
 
+// changedKey is the current version of a key. It has head.FlagExpired if the key has expired at any time since the snapshot.
+type changedKey struct {
+	tree.Entry
+	// firstTimestamp is that of the first version after the snapshot.
+	firstTimestamp uint64
+}
+
 // comparePage passes the earlier states that differ from the current versions to visit. It returns the size of the next page.
-// A current version has head.FlagExpired if its key has expired at any time since the snapshot.
-func (j *parentRestore) comparePage(ctx context.Context, current []tree.Entry, visit func(ParentRecord) error) (int, error) {
-	current = slices.DeleteFunc(current, func(version tree.Entry) bool {
+func (j *parentRestore) comparePage(ctx context.Context, current []changedKey, visit func(ParentRecord) error) (int, error) {
+	current = slices.DeleteFunc(current, func(version changedKey) bool {
 		return version.IsTombstone() && version.Flags&head.FlagExpired != 0
 	})
 	if len(current) == 0 {
@@ -154,11 +161,11 @@ func (j *parentRestore) comparePage(ctx context.Context, current []tree.Entry, v
 	earlier, manifests := make([]tree.Entry, len(current)), make([]string, len(current))
 	err := background.RunParallel(ctx, len(current), func(ctx context.Context, index int) error {
 		key := current[index].Key
-		entries, err := j.Engine.GetReader().NewSnapshotSession(j.ScanOptions.AsOf, nil).GetEntries(ctx, key, key+catalog.ManifestSuffix)
+		version, manifest, err := jobs.LoadReplacedVersion(ctx, j.Engine.GetReader(), key, catalog.ManifestSuffix, current[index].firstTimestamp)
 		if errors.Is(err, read.ErrVersionErased) {
 			earlier[index], err = tree.Entry{Key: key, Flags: head.FlagErased}, nil
 		} else if err == nil {
-			earlier[index], manifests[index] = entries[0], entries[1].Value
+			earlier[index], manifests[index] = version, manifest.Value
 		}
 		return err
 	})
@@ -168,9 +175,9 @@ func (j *parentRestore) comparePage(ctx context.Context, current []tree.Entry, v
 			// The earlier value is the expired one, or older still.
 		case version.Flags&head.FlagErased != 0:
 			j.erasedCount++
-		case !recordremoval.HasSameValue(&version, &current[index]):
+		case !recordremoval.HasSameValue(&version, &current[index].Entry):
 			var record ParentRecord
-			if record, err = j.addIndexValues(ctx, version, manifests[index]); err == nil {
+			if record, err = j.addIndexValues(ctx, version, manifests[index], current[index].firstTimestamp); err == nil {
 				err = visit(record)
 			}
 		}

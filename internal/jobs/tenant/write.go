@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 
 	"github.com/nuvola-fleet/ledger/internal/catalog"
 	"github.com/nuvola-fleet/ledger/internal/format/tree"
@@ -33,8 +34,10 @@ type ParentWriter struct {
 	Catalog   *catalog.Catalog
 	newTables []*catalog.TableDeclaration
 	// job commits the changes. It is nil during their first check.
-	job      *jobs.Job
-	batchLog *jobs.BatchLog
+	job *jobs.Job
+	// isCancellation means that a change is skipped if another record has one of its unique values. conflictCount counts those.
+	isCancellation bool
+	conflictCount  atomic.Int64
 
 	dependencies dependencyGraph
 	mutex        sync.Mutex
@@ -62,8 +65,6 @@ func (w *ParentWriter) Close(ctx context.Context) {
 	}
 }
 
-func (w *ParentWriter) setJob(job *jobs.Job) { w.job, w.batchLog = job, job.NewBatchLog() }
-
 // addExportedTable makes w create the table of info if the database lacks it.
 func (w *ParentWriter) addExportedTable(info tabletype.CollectionInfo) error {
 	exported := catalog.NewStoredDeclaration(info)
@@ -90,11 +91,14 @@ func (w *ParentWriter) CheckChanges(ctx context.Context, source changeSource) (r
 	err = w.visitBatches(ctx, recordremoval.BatchWidth, &report, func(ctx context.Context, visit func(changeGroup) error) error {
 		return source(ctx, func(change ParentRecord) error { return visit(changeGroup{change}) })
 	}, func(ctx context.Context, groups []changeGroup) error { return w.checkBatch(ctx, groups, duplicates) })
-	if err == nil {
+	if err == nil && !w.isCancellation {
 		err = duplicates.requireDistinctEntries(ctx)
 	}
 	if err == nil {
 		err = w.dependencies.loadChanges(ctx, source)
+	}
+	if err == nil && !w.isCancellation {
+		err = w.dependencies.requireChanges()
 	}
 	if err != nil {
 		return tabletype.ChangeReport{}, err
@@ -135,14 +139,6 @@ func (w *ParentWriter) commitIndependentChanges(ctx context.Context, source chan
 type tableChange struct {
 	ParentRecord
 	table *catalog.BoundTable
-}
-
-func listChangedKeys(batch []tableChange) []string {
-	keys := make([]string, len(batch))
-	for position, change := range batch {
-		keys[position] = change.Key
-	}
-	return keys
 }
 
 // visitBatches passes batches of the size of those of deleteInBatches to visit, and adds their changes to report.
@@ -224,8 +220,12 @@ func findIndexValues(batch []tableChange, record tree.Entry, indexes []*catalog.
 	}
 	for _, index := range indexes {
 		ordinal := slices.Index(batch[position].indexes, indexIdentity{index.Name, index.Stored.Definition})
+		if ordinal < 0 && index.Stored.State == tabletype.IndexDeleteOnly { // It gets no entry.
+			values = append(values, nil)
+			continue
+		}
 		if ordinal < 0 {
-			return nil, fmt.Errorf("%w: the values of record %v in %v are unknown, because the index is not ready or newer, or the record was edited (even by reordering its fields) or has another parent; pass the table's declaration in the option Tables",
+			return nil, fmt.Errorf("%w: the values of record %v in %v are unknown, because the index is not ready or newer, or the record was edited (even by reordering its fields) or has another parent; pass the table's declaration in the option Tables, or in table.WithJobTables to admin.CancelJob or admin.ResumeJob",
 				catalog.ErrSchemaMismatch, index.Table.DescribeKey(record.Key), index.IndexDeclaration)
 		}
 		if index.HasOneValuePerRecord() && len(batch[position].indexValues[ordinal]) == 0 {
@@ -279,7 +279,7 @@ func (w *ParentWriter) checkBatch(ctx context.Context, groups []changeGroup, dup
 			continue
 		}
 		holderKey := entry.Index.GetRecordKey(stored[position])
-		if !w.Keys.ContainsKey(holderKey) {
+		if !w.Keys.ContainsKey(holderKey) && !w.isCancellation {
 			return entry.NewUniquenessError()
 		}
 		if err := w.dependencies.addEdge(entry, holderKey); err != nil {

@@ -12,7 +12,7 @@ var backupMutations = []Mutation{
 		{"admin/import_spool.go", `isJobKey(record.Key) || `, ``},
 	}},
 	{"import-relies-on-unfinished-import", "admin", "TestCancellationKeepsValuesOfLaterImport", []Edit{
-		{"admin/import_conflict.go", `other.Kind == jobs.KindImport &&`, `false &&`},
+		{"admin/import_conflict.go", ` && len(holders) == 0`, ``},
 	}},
 	{"interrupted-import-keeps-erased-key", "admin", "TestOnlyErasureInItsScopeStopsImport", []Edit{
 		{"internal/jobs/overlap.go", `removeBounds(scope, j.Scope)`, `scope`},
@@ -72,15 +72,16 @@ var backupMutations = []Mutation{
 		{"internal/transfer/batch.go", `err := sourceContext.Err(); err != nil`, `err := ctx.Err(); err != nil`},
 	}},
 	{"import-checks-conflicts-only-in-advance", "admin", "TestLiveImportKeepsValueCommittedAfterItsCheck", []Edit{
-		{"admin/import_commit.go", `isInsertion := false
-	if !c.options.Overwrite {`, `isInsertion := false
-	if false {`},
+		{"admin/import_commit.go", `overwrites: c.options.Overwrite`, `overwrites: true`},
+	}},
+	{"import-replaces-later-commit", "admin", "TestResumedImportKeepsLaterCommits", []Edit{
+		{"admin/import_conflict.go", `case state.HasLaterCommit:`, `case false:`},
 	}},
 	{"import-writes-before-conflict-check", "admin", "TestLiveImportChangesValuesOnlyWithOverwrite", []Edit{
 		{"admin/import_commit.go", `, PrepareStart: c.checkConflicts`, ``},
 	}},
 	{"import-conflicts-with-refusal", "admin", "TestImportedIdempotencyRecordReplacesRefusal", []Edit{
-		{"admin/import_conflict.go", `txn.OutranksRecord(&record, current)`, `false`},
+		{"admin/import_conflict.go", `txn.OutranksRecord(&record, stored)`, `false`},
 	}},
 	{"import-writes-record-from-plain-line", "admin", "TestImportRefusesPlainLineWithReservedKey", []Edit{
 		{"admin/format.go", `if line.TransactionID == "" {`, `if false {`},

@@ -15,7 +15,7 @@ var rangeDeletionMutations = []Mutation{
 		{"internal/indexing/delete_range.go", ` || !d.IsContiguous(scan.Keys)`, ``},
 	}},
 	{"cancellation-reverts-range-deletion", "internal/jobs", "TestCancellationKeepsRangeDeletionAtAnyTime", []Edit{
-		{"internal/jobs/range_deletion.go", `version.IsTombstone() && log.HasVersion`, `!version.IsTombstone() && log.HasVersion`},
+		{"internal/jobs/range_deletion.go", `!held.Current.IsTombstone() ||`, `held.Current.IsTombstone() ||`},
 	}},
 	{"put-after-range-deletion-keeps-old-fields", "table", "TestDeleteRangeFollowsProgramOrder", []Edit{
 		{"internal/indexing/maintain.go", `s.isInDeletedRange(write.Key)`, `false`},
@@ -26,13 +26,13 @@ var rangeDeletionMutations = []Mutation{
 var expiryMutations = []Mutation{
 	{"expiry-trusts-listing", "table", "TestExpiryKeepsRecordThatWasRenewedDuringPass", []Edit{expiryTrustsListing}},
 	{"expiry-overtakes-restore", "table", "TestExpiryDoesNotStopRestore", []Edit{
-		{"internal/jobs/expiry/pass.go", ` && job.Scope.ContainsKey(key)`, ` && key == ""`},
+		{"internal/jobs/batch_log.go", `record.Timestamp <= job.Cutoff || `, ``},
 	}},
 	{"expiry-in-flight-overtakes-restore", "table", "TestExpiryInFlightDoesNotStopRestore", []Edit{
-		{"internal/jobs/expiry/pass.go", `return s.isPostponed(job, record.Key) }`, `return false }`},
+		{"internal/jobs/expiry/pass.go", `jobs.LogExpiry(run, due)`, `jobs.LogExpiry(run, nil)`},
 	}},
-	{"expiry-deletes-revertible-version", "table", "TestExpiryKeepsVersionThatCancellationReverts", []Edit{
-		{"internal/jobs/expiry/pass.go", `return isKept[record.Key] }`, `return false }`},
+	{"expiry-hides-revertible-version", "table", "TestCancellationRevertsVersionThatHasExpired", []Edit{
+		{"internal/jobs/batch_log.go", ` || log.getOrigin(&record) != originForeign`, ``},
 	}},
 	{"expiry-uses-later-clock", "table", "TestOneWrongClockNeitherAdvancesNorDelaysExpiry", []Edit{expiryUsesLaterClock}},
 	{"expiry-keeps-slow-leader", "table", "TestOneWrongClockNeitherAdvancesNorDelaysExpiry", []Edit{

@@ -1,5 +1,7 @@
 package mutation
 
+const tenantTests = "internal/jobs/tenant"
+
 // restartEachCall gives each call of a tenant import or restore its own job.
 var restartEachCall = []Edit{
 	{"internal/jobs/tenant/job.go", `p := r.Parent`, `p := r.Parent; request.ID = fmt.Sprintf("%x", r.Engine.GetResolver().Partitions.NewRequestID())`},
@@ -9,7 +11,7 @@ var restartEachCall = []Edit{
 // ignoreJobState also lets a batch replace later commits.
 var ignoreJobState = []Edit{
 	{"internal/jobs/jobs.go", `err == nil && record.UpdateTimestamp != j.UpdateTimestamp`, `record.ID == ""`},
-	{"internal/jobs/tenant/commit.go", `if len(keys) == 0 {`, `if true {`},
+	{"internal/jobs/cutoff.go", `if len(uncertain) == 0 {`, `if true {`},
 	restartEachCall[0], restartEachCall[1],
 }
 
@@ -26,16 +28,16 @@ var parentMutations = []Mutation{
 		{"internal/jobs/tenant/job.go", `len(versions)+len(gaps) == 0 &&`, `len(versions)+len(gaps) >= 0 &&`},
 	}},
 	{"parent-operation-replaces-later-commit", removalTests, "TestParentOperationAndItsCancellationKeepConcurrentCommits", []Edit{
-		{"internal/jobs/tenant/commit.go", `current.Timestamp > replacedTimestamp`, `false`},
+		{"internal/jobs/cutoff.go", `stored[index].Timestamp > b.getReplacedTimestamp(changes[index])`, `false`},
 	}},
 	{"parent-operation-ignores-later-deletion", removalTests, "TestRepetitionKeepsDeletionOfKeyThatWasAbsentAtItsStart", []Edit{
-		{"internal/jobs/tenant/commit.go", `current.IsTombstone() || `, ``},
+		{"internal/jobs/cutoff.go", `stored[index].IsTombstone() || `, ``},
 	}},
 	{"parent-operation-logs-no-batch", removalTests, "TestCancellationAtEachStepRevertsParent", []Edit{
-		{"internal/jobs/tenant/commit.go", `if hasWrite {`, `if false && hasWrite {`},
+		{"internal/jobs/tenant/commit.go", `if writeCount > 0 {`, `if writeCount < 0 {`},
 	}},
 	{"cancellation-replaces-concurrent-commit", removalTests, "TestCancellationKeepsCommitThatFollowsItsScan", []Edit{
-		{"internal/jobs/tenant/commit.go", `return isUnchanged, nil`, `return true, nil`},
+		{"internal/jobs/tenant/commit.go", `return state.IsWritable(), nil`, `return true, nil`},
 	}},
 	{"import-commits-events-in-parallel", removalTests, "TestInterruptedAndRepeatedImportCommitsStreamInOrder", []Edit{
 		{"internal/jobs/tenant/write.go", `strings.HasPrefix((*group)[0].Key, logPrefix)`, `logPrefix == ""`},
@@ -44,7 +46,16 @@ var parentMutations = []Mutation{
 		{"internal/transfer/batch.go", `previousResult != nil &&`, `false &&`},
 	}},
 	{"restore-is-not-protected", removalTests, "TestRetentionWaitsForRestore", []Edit{
-		{"internal/jobs/tenant/restore.go", `plan = changePlan{j.ParentWriter, j.commitRestore}`, `j.protection.Release(ctx); plan = changePlan{j.ParentWriter, j.commitRestore}`},
+		{"internal/jobs/tenant/restore.go", `plan = changePlan{j.ParentWriter,`, `j.protection.Release(ctx); plan = changePlan{j.ParentWriter,`},
+	}},
+	{"retention-ignores-unfinished-job", tenantTests, "TestCancellationIsExactAfterRetentionPass", []Edit{
+		{"internal/jobs/removal/job_protection.go", `protection.Timestamp >= purge.MaxEndTimestamp`, `true`},
+	}},
+	{"restore-ignores-range-deletion", tenantTests, "TestRestoreKeepsRangeDeletionOfAbsentRecord", []Edit{
+		{"internal/jobs/cutoff.go", ` && deletedRanges.ContainsKey(`, ` && len(deletedRanges) < 0 && deletedRanges.ContainsKey(`},
+	}},
+	{"cancellation-takes-reversal-for-own-version", tenantTests, "TestCancellationInCopyWithoutHistoryKeepsInsertedRecords", []Edit{
+		{"internal/jobs/batch_log.go", `l.origins[entry.Transaction] = originTransparent`, `l.origins[entry.Transaction] = originInsertion`},
 	}},
 	{"restore-omits-idempotency-records", removalTests, "TestRestoreOfDeletedParentRestoresIdempotencyRecords", []Edit{
 		{"internal/jobs/tenant/idempotency.go", `err != nil || !hasDeletion`, `true`},

@@ -14,7 +14,7 @@ var removalMutations = []Mutation{
 		{"internal/jobs/start.go", `!j.Kind.IsRemoval()`, `false`},
 	}},
 	{"job-supersedes-no-import", "internal/jobs", "TestStalledCallCommitsNothingAfterItsJobHasFinished", []Edit{
-		{"internal/jobs/start.go", `j.interruptImports(run, keepsRawImports)`, `j.requireNoRemoval(run)`},
+		{"internal/jobs/start.go", `j.interruptImports(run, keepsJob)`, `j.requireNoRemoval(run)`},
 		{"internal/jobs/overlap.go", `!j.Kind.replacesScope()`, `true`},
 	}},
 	{"job-batch-ignores-interruption", "internal/jobs", "TestStalledCancellationCommitsNothingAfterInterruption", []Edit{
@@ -27,7 +27,7 @@ var removalMutations = []Mutation{
 		{"internal/jobs/cancel.go", `slices.Contains(later.Predecessors, j.ID)`, `slices.Contains(later.Predecessors, "")`},
 	}},
 	{"cancellation-reverts-later-commit", "internal/jobs", "TestCancellationRevertsOnlyOwnVersions", []Edit{
-		{"internal/jobs/reversal.go", `page = page[:last]`, ``},
+		{"internal/jobs/batch_log.go", `case origin == originForeign:`, `case false:`},
 	}},
 	{"cutoff-misses-earlier-commit", removalTests, "TestCutoffCoversEarlierCommitOfClockAhead", []Edit{
 		{"internal/jobs/start.go", `RequireCommitAfter(minCutoff)`, `RequireCommitAfter(0 * minCutoff)`},

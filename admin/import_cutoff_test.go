@@ -1,0 +1,114 @@
+package admin_test
+
+import (
+	"errors"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/nuvola-fleet/ledger"
+	"github.com/nuvola-fleet/ledger/admin"
+	"github.com/nuvola-fleet/ledger/ledgertest"
+	"github.com/nuvola-fleet/ledger/objectstore/memstore"
+)
+
+func TestResumedImportKeepsLaterCommits(t *testing.T) {
+	for name, testCase := range map[string]struct {
+		overwrites bool
+		write      func(*ledger.Tx)
+		expected   string
+	}{
+		"put":                      {true, func(tx *ledger.Tx) { tx.PutValue("04099", []byte("later")) }, "later"},
+		"deletion":                 {true, func(tx *ledger.Tx) { tx.DeleteValue("04099") }, ""},
+		"range deletion":           {true, func(tx *ledger.Tx) { tx.DeleteRange(ledger.KeyRange{Prefix: "04099"}) }, ""},
+		"deletion, no overwrite":   {false, func(tx *ledger.Tx) { tx.DeleteValue("04099") }, ""},
+		"range only, no overwrite": {false, func(tx *ledger.Tx) { tx.DeleteRange(ledger.KeyRange{Prefix: "04099"}) }, ""},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				store, input, options := memstore.NewStore(), formatLines(4100, "imported"), admin.ImportOptions{JobID: "import", Overwrite: testCase.overwrites}
+				db := openDatabase(t, store)
+				interruptImport(t, store, options, input)
+				mustSucceed(t, getError(db.RunTransaction(t.Context(), func(tx *ledger.Tx) error { testCase.write(tx); return nil })))
+				requireError(t, "the repetition", importFiles(t.Context(), store, options, input), ledger.ErrConcurrentWrite)
+				job, err := admin.ResumeJob(t.Context(), db, "import")
+				requireError(t, "the replay", err, ledger.ErrConcurrentWrite)
+				if values := readValues(t, db); values["04099"] != testCase.expected || values["04098"] != "imported" || string(job.Result) != `{"record_count":4100,"kept_count":1}` {
+					t.Errorf("values=%q %q result=%s, expected %q, the imported value and one kept key", values["04099"], values["04098"], job.Result, testCase.expected)
+				}
+			})
+		})
+	}
+}
+
+func TestCancellationKeepsImportThatFollowsCanceledOne(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx, store, input := t.Context(), memstore.NewStore(), formatLines(4100, "right")
+		db := openDatabase(t, store)
+		interruptImport(t, store, admin.ImportOptions{JobID: "first"}, input)
+		interruptImport(t, store, admin.ImportOptions{JobID: "second", Overwrite: true}, formatLines(4100, "wrong"))
+		mustSucceed(t, getError(admin.CancelJob(ctx, db, "second")))
+		mustSucceed(t, importFiles(ctx, store, admin.ImportOptions{JobID: "third"}, input))
+		mustSucceed(t, getError(admin.CancelJob(ctx, db, "first")))
+		if valueCount := len(readValues(t, db)); valueCount != 4100 {
+			t.Errorf("valueCount=%d, expected all 4100 of the completed import", valueCount)
+		}
+	})
+}
+
+func TestCancellationsOfTwoImportsOfOneKeyLeaveEarlierState(t *testing.T) {
+	for name, secondInput := range map[string]string{"equal values": formatLines(4100, "imported"), "deleted key": `{"key":"0","value":"second"}`} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				ctx, store := t.Context(), memstore.NewStore()
+				db := openDatabase(t, store)
+				mustPutValue(t, db, "0", []byte("earlier"))
+				interruptImport(t, store, admin.ImportOptions{JobID: "first", Overwrite: true}, formatLines(4100, "imported")+`{"key":"0","deleted":true}`)
+				interruptImport(t, store, admin.ImportOptions{JobID: "second"}, secondInput)
+				mustSucceed(t, getError(admin.CancelJob(ctx, db, "second")))
+				mustSucceed(t, getError(admin.CancelJob(ctx, db, "first")))
+				if values := readValues(t, db); len(values) != 1 || values["0"] != "earlier" {
+					t.Errorf("valueCount=%d value=%q, expected only the earlier value", len(values), values["0"])
+				}
+			})
+		})
+	}
+}
+
+func TestBatchIsRefusedKeysOfImportThatStartedAfterItsCheck(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx, store, input := t.Context(), memstore.NewStore(), formatLines(4100, "imported")
+		db := openDatabase(t, store)
+		options := admin.ImportOptions{JobID: "second", OnProgress: func(progress admin.Progress) {
+			if progress.Unit == "records compared" && progress.Count == progress.Total {
+				interruptImport(t, store, admin.ImportOptions{JobID: "first"}, input)
+			}
+		}}
+		if err := importFiles(ctx, store, options, input); !errors.Is(err, ledger.ErrKeyExists) || !strings.Contains(err.Error(), `job "first"`) {
+			t.Fatalf("err=%v, expected ErrKeyExists with the ID of the first job", err)
+		}
+		mustSucceed(t, getError(admin.CancelJob(ctx, db, "second")))
+		mustSucceed(t, getError(admin.CancelJob(ctx, db, "first")))
+		if valueCount := len(readValues(t, db)); valueCount != 0 {
+			t.Errorf("valueCount=%d, expected 0", valueCount)
+		}
+	})
+}
+
+func TestUnfinishedImportProtectsReplacedValues(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx, database := t.Context(), ledgertest.NewDatabase(t)
+		database.EnableStoreTime()
+		db := database.OpenInstance().DB
+		mustPutValue(t, db, "00000", []byte("earlier"))
+		interruptImport(t, database.GetStore(), admin.ImportOptions{JobID: "import", Overwrite: true}, formatLines(4100, "imported"))
+		mustSucceed(t, db.DeclareRetention("0", ledger.Retention{HistoryAge: time.Hour}))
+		time.Sleep(2 * time.Hour)
+		mustSucceed(t, db.ApplyRetention(ctx))
+		mustSucceed(t, getError(admin.CancelJob(ctx, db, "import")))
+		if values := readValues(t, db); len(values) != 1 || values["00000"] != "earlier" {
+			t.Errorf("valueCount=%d value=%q, expected only the earlier value", len(values), values["00000"])
+		}
+	})
+}
