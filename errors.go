@@ -29,6 +29,7 @@ var (
 	ErrReadOnly = failure.ErrReadOnly
 	// ErrConcurrentWrite means that a removal of several batches is complete, but some of its keys were written
 	// again between its cutoff and their batch. Those later values stay. Only a job with a new ID removes them.
+	// It also means that an import is complete, and has skipped such keys.
 	ErrConcurrentWrite = failure.ErrConcurrentWrite
 	// ErrUnknownOutcome means that the transaction may have committed. See UnknownOutcomeError.
 	ErrUnknownOutcome = failure.ErrUnknownOutcome

@@ -260,12 +260,10 @@ func (c *committer) commitGaps(ctx context.Context, job *jobs.Job) error {
 
 // commitAmbiguousDeletions commits those of c.ambiguousDeletions whose keys have a value. It may be repeated.
 func (c *committer) commitAmbiguousDeletions(ctx context.Context, job *jobs.Job) error {
-	conflicts := &conflictChecker{job: job, log: job.NewBatchLog()}
-	for deletions := range slices.Chunk(c.ambiguousDeletions, windowBatcher.MaxCount) {
-		keys := make([]string, len(deletions))
-		for index := range deletions {
-			keys[index] = deletions[index].Key
-		}
+	head.SortEntries(c.ambiguousDeletions)
+	distinct := slices.CompactFunc(slices.Clone(c.ambiguousDeletions), func(first, second tree.Entry) bool { return first.Key == second.Key })
+	for deletions := range slices.Chunk(distinct, windowBatcher.MaxCount) {
+		keys := listKeys(deletions)
 		_, err := job.RunBatch(ctx, func(batch *jobs.Batch) error {
 			stored, err := batch.Transaction.GetEntries(read.WithoutValues(batch.Context), keys...)
 			var records []tree.Entry
@@ -277,7 +275,7 @@ func (c *committer) commitAmbiguousDeletions(ctx context.Context, job *jobs.Job)
 			if err != nil || len(records) == 0 {
 				return err
 			}
-			return c.writeRecords(batch, conflicts, records)
+			return c.writeRecords(batch, job, records)
 		})
 		if err != nil {
 			return err

@@ -26,7 +26,7 @@ var (
 
 	ErrHistoryUnavailable = errors.New("history is unavailable")
 	ErrReadOnly           = fmt.Errorf("%w: the database is read-only", ErrRetryable)
-	ErrConcurrentWrite    = errors.New("keys were written again during their removal")
+	ErrConcurrentWrite    = errors.New("keys were written again during their job")
 
 	ErrIdempotencyKeyReused = errors.New("the idempotency key was used for a different request")
 	ErrEarlierCallFailed    = errors.New("an earlier call with the idempotency key has failed")

@@ -14,8 +14,8 @@ import (
 // interruptTwoRestores inserts members after the start of a restore. A second restore deletes those, and is canceled.
 func (f *fixture) interruptTwoRestores() {
 	currentTimestamp, _ := f.interruptRestoreOfOldNames()
-	f.putMembers(-10, 0, "new")
-	f.interruptJob("second", f.newRestore(currentTimestamp), f.hasName(-10, ""))
+	f.putMembers(-40, 0, "new")
+	f.interruptJob("second", f.newRestore(currentTimestamp), func() bool { return f.readName(-40)+f.readName(-20) == "" })
 	f.cancelJob("second")
 }
 
@@ -25,7 +25,7 @@ func TestCancellationIsExactAfterRetentionPass(t *testing.T) {
 		f.requireError(f.members.DeclareRetention(f.db, ledger.Retention{HistoryAge: time.Hour}), nil)
 		f.applyRetention(time.Hour)
 		f.cancelJob("restore")
-		f.requireNames(map[string]int{"new": 10, "current": memberCount})
+		f.requireNames(map[string]int{"new": 40, "current": memberCount})
 	})
 }
 
@@ -40,8 +40,8 @@ func TestCancellationInCopyWithoutHistoryKeepsInsertedRecords(t *testing.T) {
 		defer db.Close(ctx)
 		f.db = db
 		job, err := admin.CancelJob(ctx, db, "restore")
-		if err != nil || !strings.Contains(string(job.Result), `"is_count_incomplete":true`) || f.readName(-10) != "new" {
-			f.t.Errorf("result=%s err=%v name=%q, expected an incomplete count and the inserted member", job.Result, err, f.readName(-10))
+		if err != nil || !strings.Contains(string(job.Result), `"is_count_incomplete":true`) || f.readName(-40) != "new" {
+			f.t.Errorf("result=%s err=%v name=%q, expected an incomplete count and the inserted member", job.Result, err, f.readName(-40))
 		}
 	})
 }
