@@ -36,7 +36,7 @@ func TestFeaturesAtScale(t *testing.T) {
 		}
 		measureFeature := func(name string, expectedCount int, run func(db *ledger.DB) int) {
 			instance := d.openInstance(fixedLatency)
-			requireResult(s.agents.ListIndexes(t.Context(), instance.DB))(t)
+			requireSuccess(t, table.RegisterTable(t.Context(), instance.DB, s.agents))
 			var count int
 			measured := measureCost(instance, func() { count = run(instance.DB) })
 			if t.Logf("%-20s %10v %8d GET %7d PUT", name, time.Duration(measured.roundTripCount)*roundTrip, measured.getCount, measured.putCount); count != expectedCount {

@@ -12,7 +12,7 @@ import (
 
 // BuildIndex adds the index to a table that is in use, and returns when it is
 // ready. If the index is ready already, it only applies a new WithPagination. It returns
-// ErrIndexDropped, and changes nothing, if the index has been dropped.
+// ErrIndexDropped, and changes nothing, if the index has been dropped. It does nothing for a dropped table, whose next write creates the index.
 //
 // It first waits, and changes nothing, while instances that write the table
 // without declaring the index are running. So call it in a goroutine, or after the
@@ -27,7 +27,11 @@ func (x *Index[I, K, V]) BuildIndex(ctx context.Context, db *ledger.DB, options 
 func buildIndex(ctx context.Context, db *ledger.DB, d *catalog.IndexDeclaration, options BuildOptions) error {
 	e := engine.UnwrapHandle(db)
 	return e.RunUnboundedOperation(ctx, "build_index", func(ctx context.Context) error {
-		err := schema.BuildIndex(ctx, e, d, options)
+		isRegistered, err := schema.RegisterNewTable(ctx, e, d.Table)
+		if err != nil || !isRegistered {
+			return err
+		}
+		err = schema.BuildIndex(ctx, e, d, options)
 		if err == nil && d.IsPaginated {
 			err = schema.EnableVersioning(ctx, e, d)
 		}
@@ -38,12 +42,15 @@ func buildIndex(ctx context.Context, db *ledger.DB, d *catalog.IndexDeclaration,
 	})
 }
 
-// ListIndexes returns the indexes that the database has for the table, declared or not.
+// ListIndexes returns the indexes that the database has for the table, declared or not. It has none before the first write.
 func (t *Table[K, V]) ListIndexes(ctx context.Context, db *ledger.DB) (indexes []IndexInfo, err error) {
 	e := engine.UnwrapHandle(db)
 	err = e.RunOperation(ctx, "list_indexes", func(ctx context.Context) error {
-		c, err := catalog.LoadCatalogForRead(ctx, e, t.declaration)
-		if err != nil || c.IsTableDropped(t.declaration.Name) {
+		c, err := catalog.LoadCatalog(ctx, e)
+		if err != nil || c.Tables[t.declaration.Name] == nil {
+			return err
+		}
+		if err := c.CheckKeyType(t.declaration); err != nil {
 			return err
 		}
 		indexes = c.Tables[t.declaration.Name].DescribeIndexes()

@@ -89,7 +89,7 @@ func TestPausedWriterCannotCommitWithoutEntry(t *testing.T) {
 			t.Run(fmt.Sprintf("placement=%d/declaresIndex=%t", placement, declaresIndex), func(t *testing.T) {
 				runDeployment(t, 2, func(t *testing.T, d deployment) {
 					s, release, db := newSchema("name"), newSchema(), d.openDatabase()
-					requireResult(release.agents.ListIndexes(t.Context(), db))(t) // The table stays empty.
+					requireSuccess(t, table.RegisterTable(t.Context(), db, release.agents)) // The table stays empty.
 					if declaresIndex {
 						release = s
 					}

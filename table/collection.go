@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"iter"
+	"slices"
 
 	"github.com/nuvola-fleet/ledger"
 	"github.com/nuvola-fleet/ledger/internal/catalog"
@@ -134,14 +135,18 @@ func (c *collection[K, V]) decodeListedRecord(version tree.Entry, position Posit
 type pointReads[K, V any] struct{ records *collection[K, V] }
 
 func (p pointReads[K, V]) getEntries(reader ledger.Reader, keys ...K) ([]tree.Entry, error) {
-	return readInRun(reader, p.records.table, func(run *engine.Run) (_ []tree.Entry, err error) {
+	return readInRun(reader, p.records.table, func(run *engine.Run) (entries []tree.Entry, err error) {
 		internalKeys := make([]string, len(keys))
 		for index, key := range keys {
 			if internalKeys[index], err = p.records.encodeKey(key); err != nil {
 				return nil, err
 			}
 		}
-		return run.Source.GetEntries(run.Context, internalKeys...)
+		err = p.records.checkKeysInRun(run, func() (_ bool, err error) {
+			entries, err = run.Source.GetEntries(run.Context, internalKeys...)
+			return len(keys) == 0 || slices.ContainsFunc(entries, func(entry tree.Entry) bool { return !entry.IsTombstone() }), err
+		})
+		return entries, err
 	})
 }
 
@@ -178,9 +183,12 @@ func (p pointReads[K, V]) LoadRecord(ctx context.Context, db *ledger.DB, key K, 
 		return Record[K, V]{}, err
 	}
 	var entry tree.Entry
-	err = engine.UnwrapHandle(db).RunKeyRead(ctx, internalKey, read.BuildOptions(options), func(version tree.Entry) error {
-		entry = version
-		return nil
+	e := engine.UnwrapHandle(db)
+	err = e.RunKeyOperation(ctx, internalKey, read.BuildOptions(options), func(ctx context.Context, options read.Options) error {
+		return p.records.checkKeysInCall(ctx, e, options, func(options read.Options) (_ bool, err error) {
+			entry, err = e.GetReader().GetEntry(ctx, internalKey, options)
+			return !entry.IsTombstone(), err
+		})
 	})
 	if err != nil {
 		return Record[K, V]{}, err
@@ -204,11 +212,20 @@ func (p pointReads[K, V]) ScanHistory(ctx context.Context, db *ledger.DB, key K,
 			return err
 		}
 		scan := read.HistoryScan{Key: internalKey, Reverse: query.Reverse, After: uint64(query.After), Limit: query.Limit}
-		return catalog.ConsumeEntries(func(visit func(tree.Entry) bool) error {
+		hasProof := false
+		err = catalog.ConsumeEntries(func(visit func(tree.Entry) bool) error {
 			return e.GetReader().ScanHistory(ctx, scan, read.Options{AcceptsLease: true}, visit)
 		}, func(entry tree.Entry) (bool, error) {
 			record, err := p.records.decodeRecord(entry)
+			if err == nil && !hasProof && record.Removal != "" { // Any key of a trimmed range has such an entry.
+				err = p.records.requireKeyType(ctx, e, read.Options{})
+			}
+			hasProof = true
 			return err == nil && yield(record), err
 		})
+		if err != nil || hasProof {
+			return err
+		}
+		return p.records.requireKeyType(ctx, e, read.Options{})
 	})
 }

@@ -21,12 +21,15 @@ const countPageSize = 8192
 func (l listing[K, V]) CountRange(ctx context.Context, db *ledger.DB, query Query, options ...ledger.ReadOption) (count int64, err error) {
 	e := engine.UnwrapHandle(db)
 	countRecords := func(ctx context.Context) error {
-		return l.runSnapshotRead(ctx, e, query, options, func(r snapshotRead) error {
+		return l.runSnapshotRead(ctx, e, query, options, func(r snapshotRead) (bool, error) {
 			count, r.index, r.layout.OmitsValues = 0, nil, true // An index is read as a collection of entries.
-			return r.visitRecords(read.WithoutValues(ctx), e, func(_, _ tree.Entry) (bool, error) {
-				count++
-				return true, nil
+			err := r.visitRecords(read.WithoutValues(ctx), e, func(listed, _ tree.Entry) (bool, error) {
+				if count++; count > 1 {
+					return true, nil
+				}
+				return true, l.checkListedKey(listed)
 			})
+			return count > 0, err
 		})
 	}
 	if read.BuildOptions(options).AsOf == nil {
@@ -45,8 +48,14 @@ func (l listing[K, V]) GetRangeCount(reader ledger.Reader, query Query) (int64, 
 	return readInRun(reader, l.records.table, func(run *engine.Run) (int64, error) {
 		layout := l.records.getQueryLayout(query)
 		layout.OmitsValues = true
-		getPage := func(scan read.Scan) ([]tree.Entry, error) {
-			return layout.GetPage(run.Context, run.Engine, run.Source, scan)
+		getPage := func(scan read.Scan) (page []tree.Entry, err error) {
+			err = l.records.checkKeysInRun(run, func() (_ bool, err error) {
+				if page, err = layout.GetPage(run.Context, run.Engine, run.Source, scan); err != nil || len(page) == 0 {
+					return false, err
+				}
+				return true, l.checkListedKey(page[0])
+			})
+			return page, err
 		}
 		if l.index != nil {
 			state := indexing.GetRunState(run)
@@ -73,4 +82,12 @@ func (l listing[K, V]) GetRangeCount(reader ledger.Reader, query Query) (int64, 
 		}
 		return int64(count), nil
 	})
+}
+
+// checkListedKey decodes the key of an entry that is counted, unless that is in an index. One key proves the key type of a table.
+func (l listing[K, V]) checkListedKey(listed tree.Entry) (err error) {
+	if l.index == nil {
+		_, err = l.records.decodeRecord(tree.Entry{Key: listed.Key, Flags: tree.FlagTombstone})
+	}
+	return err
 }

@@ -28,7 +28,7 @@ func BenchmarkCount(b *testing.B) {
 				for range b.N {
 					b.StopTimer()
 					instance := database.OpenInstance()
-					requireResult(s.agents.ListIndexes(b.Context(), instance.DB))(b)
+					requireSuccess(b, table.RegisterTable(b.Context(), instance.DB, s.agents))
 					instance.SetProfile(faultstore.GetStandardProfile())
 					before := instance.GetRequestCounts()
 					b.StartTimer()

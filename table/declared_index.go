@@ -121,7 +121,7 @@ func (c *UntypedCollection) BuildIndex(ctx context.Context, db *ledger.DB, name 
 		return err
 	}
 	e := engine.UnwrapHandle(db)
-	return e.RunUnboundedOperation(ctx, "build_index", func(ctx context.Context) error { return schema.BuildStoredIndex(ctx, e, c.Info.Name, name, options) })
+	return e.RunUnboundedOperation(ctx, "build_index", func(ctx context.Context) error { return schema.BuildStoredIndex(ctx, e, c.declaration, name, options) })
 }
 
 // VerifyIndexes is Table.VerifyIndexes for the declared indexes. It skips function indexes.

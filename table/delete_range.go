@@ -11,7 +11,6 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/catalog"
 	"github.com/nuvola-fleet/ledger/internal/engine"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
-	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
 	"github.com/nuvola-fleet/ledger/internal/indexing"
 	"github.com/nuvola-fleet/ledger/internal/jobs"
 	"github.com/nuvola-fleet/ledger/internal/jobs/recordbatch"
@@ -42,7 +41,17 @@ func (t *Table[K, V]) DeleteRangeInBatches(ctx context.Context, db *ledger.DB, q
 		return err
 	}
 	deleter := recordbatch.Deleter{Engine: engine.UnwrapHandle(db), Table: t.declaration}
-	return deleter.Engine.RunUnboundedOperation(ctx, "delete_range", func(ctx context.Context) error { return deleter.DeleteRange(ctx, scan) })
+	return deleter.Engine.RunUnboundedOperation(ctx, "delete_range", func(ctx context.Context) error {
+		var c *catalog.Catalog
+		err := catalog.RunStep(ctx, deleter.Engine, func(ctx context.Context) (err error) {
+			c, err = catalog.LoadCatalog(ctx, deleter.Engine)
+			return err
+		})
+		if err != nil || c.Tables[t.GetName()] == nil {
+			return err
+		}
+		return deleter.DeleteRange(ctx, scan)
+	})
 }
 
 func (t *Table[K, V]) getDeletionScan(query Query) (read.Scan, error) {
@@ -98,7 +107,7 @@ func (l *Log[K, V]) DeleteStream(tx *ledger.Tx, stream K) {
 	run := engine.UnwrapHandle(tx).GetRun()
 	prefix, err := l.records.encodeKey(stream)
 	if err == nil {
-		err = jobs.DeleteRange(run, keyrange.ForPrefix(prefix))
+		err = jobs.DeleteRange(run, getEventKeys(prefix))
 	}
 	run.Transaction.RecordError(err)
 }

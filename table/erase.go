@@ -32,15 +32,20 @@ func (p pointReads[K, V]) eraseRecord(ctx context.Context, db *ledger.DB, key K,
 	if err != nil {
 		return err
 	}
-	return removePrefix(ctx, db, internalKey, kind, options)
+	return p.records.erasePrefix(ctx, db, internalKey, kind, options)
 }
 
-func removePrefix(ctx context.Context, db *ledger.DB, prefix string, kind jobs.Kind, options []ledger.JobOption) error {
+// erasePrefix erases the record or stream with the internal key prefix.
+func (c *collection[K, V]) erasePrefix(ctx context.Context, db *ledger.DB, prefix string, kind jobs.Kind, options []ledger.JobOption) error {
+	return removePrefix(ctx, db, prefix, kind, options, func(run *engine.Run) error { return c.checkErasure(run, prefix) })
+}
+
+func removePrefix(ctx context.Context, db *ledger.DB, prefix string, kind jobs.Kind, options []ledger.JobOption, checks ...func(*engine.Run) error) error {
 	jobID, err := jobs.GetID(options)
 	if err != nil {
 		return err
 	}
-	return recordremoval.RemovePrefix(ctx, engine.UnwrapHandle(db), jobID, kind, prefix)
+	return recordremoval.RemovePrefix(ctx, engine.UnwrapHandle(db), jobID, kind, prefix, checks...)
 }
 
 // EraseEvents is ledger.DB.EraseKey for the events at positions, which a listing of l has returned.
@@ -66,7 +71,7 @@ func (l *Log[K, V]) EraseStream(ctx context.Context, db *ledger.DB, stream K, op
 	if err != nil {
 		return err
 	}
-	return removePrefix(ctx, db, prefix, jobs.KindEraseStream, options)
+	return l.records.erasePrefix(ctx, db, prefix, jobs.KindEraseStream, options)
 }
 
 // EraseEvents is Log.EraseEvents for a collection of KindLog.
@@ -83,7 +88,7 @@ func (c *UntypedCollection) EraseStream(ctx context.Context, db *ledger.DB, stre
 	if err := cmp.Or(c.requireKind(KindLog), keys.checkKey(stream)); err != nil {
 		return err
 	}
-	return removePrefix(ctx, db, c.listing.records.MakeKey(keys.EncodeKey(stream)), jobs.KindEraseStream, options)
+	return c.listing.records.erasePrefix(ctx, db, c.listing.records.MakeKey(keys.EncodeKey(stream)), jobs.KindEraseStream, options)
 }
 
 // DeleteParent deletes the records, index entries, events and counters that parent has at the start of the job. Their histories

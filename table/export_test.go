@@ -2,6 +2,7 @@ package table
 
 import (
 	"context"
+	"strconv"
 
 	"github.com/nuvola-fleet/ledger"
 	"github.com/nuvola-fleet/ledger/internal/catalog"
@@ -43,5 +44,22 @@ func RemoveNotation(ctx context.Context, db *ledger.DB, name string) error {
 		}
 		return true, nil
 	})
+	return err
+}
+
+// RecordTableDrops leaves the catalog as the creation and the drop of count more tables do.
+func RecordTableDrops(ctx context.Context, db *ledger.DB, count int) error {
+	_, err := schema.EditCatalog(ctx, engine.UnwrapHandle(db), func(c *catalog.Catalog) (bool, error) {
+		for number := range count {
+			c.DeleteTable("table-" + strconv.Itoa(number))
+		}
+		return true, nil
+	})
+	return err
+}
+
+// RegisterTable records table in the catalog, and caches that, as the first write of db does.
+func RegisterTable(ctx context.Context, db *ledger.DB, table Declaration) error {
+	_, err := schema.RegisterNewTable(ctx, engine.UnwrapHandle(db), table.getDeclaration())
 	return err
 }

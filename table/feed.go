@@ -14,6 +14,7 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
 	"github.com/nuvola-fleet/ledger/internal/format/tree"
+	"github.com/nuvola-fleet/ledger/internal/read"
 	"github.com/nuvola-fleet/ledger/tuple"
 )
 
@@ -82,7 +83,7 @@ func (c *collection[K, V]) followChanges(ctx context.Context, db *ledger.DB, que
 			yield(ledger.FeedBatch[Record[K, V]]{}, err)
 		}
 	}
-	return followSelection(ctx, db, options, c.decodeChange, feed.Selection{
+	return followSelection(ctx, db, options, c.table, c.decodeChange, feed.Selection{
 		Keys: keyrange.NewSet(scan.Keys), Name: c.Infix, SelectsKey: c.HasRecordKey,
 		SelectsFloor: func(floor head.HistoryFloor) bool {
 			return cmp.Or(floor.Pattern.Infix, c.Infix) == c.Infix && c.GetPattern().MayMatchRange(floor.Keys)
@@ -91,7 +92,7 @@ func (c *collection[K, V]) followChanges(ctx context.Context, db *ledger.DB, que
 }
 
 func followCollections(ctx context.Context, db *ledger.DB, options ledger.FeedOptions, ranges ...keyrange.Range) iter.Seq2[ledger.FeedBatch[Change], error] {
-	return followSelection(ctx, db, options, decodeUntypedChange, feed.Selection{
+	return followSelection(ctx, db, options, nil, decodeUntypedChange, feed.Selection{
 		Keys: keyrange.NewSet(ranges...),
 		SelectsKey: func(key string) bool {
 			_, _, isRecord := findCollection(key)
@@ -157,9 +158,17 @@ func exportGap(gap feed.Gap) ledger.FeedGap {
 	return exported
 }
 
-func followSelection[T any](ctx context.Context, db *ledger.DB, options ledger.FeedOptions, decode func(tree.Entry) (T, error), selection feed.Selection) iter.Seq2[ledger.FeedBatch[T], error] {
+// followSelection first checks the key type of table, unless that is nil.
+func followSelection[T any](
+	ctx context.Context, db *ledger.DB, options ledger.FeedOptions, table *catalog.TableDeclaration, decode func(tree.Entry) (T, error), selection feed.Selection,
+) iter.Seq2[ledger.FeedBatch[T], error] {
 	e := engine.UnwrapHandle(db)
 	return engine.NewIterator(ctx, e, "feed", func(ctx context.Context, yield func(ledger.FeedBatch[T]) bool) error {
+		if table != nil {
+			if err := catalog.RequireKeyType(ctx, e, table, read.Options{}); err != nil {
+				return err
+			}
+		}
 		var decodeErr error
 		err := feed.FollowChanges(ctx, e.GetReader(), selection, feed.Options[ledger.Timestamp](options), func(batch feed.Batch) bool {
 			exported := ledger.FeedBatch[T]{Changes: make([]T, len(batch.Changes)), Checkpoint: ledger.Timestamp(batch.Checkpoint), Cursor: batch.Cursor}

@@ -53,7 +53,11 @@ func (l listing[K, V]) getPage(run *engine.Run, query Query) ([]Record[K, V], er
 	if err != nil {
 		return nil, err
 	}
-	entries, err := recordLayout.GetPage(run.Context, run.Engine, run.Source, scan)
+	var entries []tree.Entry
+	err = l.records.checkKeysInRun(run, func() (_ bool, err error) {
+		entries, err = recordLayout.GetPage(run.Context, run.Engine, run.Source, scan)
+		return len(entries) > 0, err
+	})
 	if err != nil {
 		return nil, err
 	}
@@ -122,8 +126,8 @@ func (r snapshotRead) isUnversioned() bool { return r.index != nil && !r.index.I
 // errUnversioned repeats a snapshot read with the current catalog. Another instance may have made its index versioned, and opened its cursor.
 var errUnversioned = errors.New("the index is not versioned")
 
-// runSnapshotRead calls run with the read of query, and again if its catalog may be outdated.
-func (l listing[K, V]) runSnapshotRead(ctx context.Context, e *engine.Engine, query Query, options []ledger.ReadOption, run func(snapshotRead) error) (err error) {
+// runSnapshotRead calls run with the read of query, and again if its catalog may be outdated. run reports whether it has decoded a key.
+func (l listing[K, V]) runSnapshotRead(ctx context.Context, e *engine.Engine, query Query, options []ledger.ReadOption, run func(snapshotRead) (hasKey bool, err error)) (err error) {
 	for isCatalogCurrent := false; ; {
 		r := snapshotRead{layout: l.records.getQueryLayout(query), options: read.BuildOptions(options), isCatalogCurrent: isCatalogCurrent}
 		if r.options, err = e.GetReader().SelectCheckpoint(ctx, r.options); err != nil {
@@ -142,7 +146,13 @@ func (l listing[K, V]) runSnapshotRead(ctx context.Context, e *engine.Engine, qu
 		if r.scan, err = query.getScan(r.layout, l.queries); err != nil {
 			return err
 		}
-		switch err = run(r); {
+		if l.index == nil {
+			return l.records.checkKeysInCall(ctx, e, r.options, func(options read.Options) (bool, error) {
+				r.options = options
+				return run(r)
+			})
+		}
+		switch _, err = run(r); {
 		case errors.Is(err, failure.ErrFenced):
 			err = catalog.ReplaceFencedCatalog(ctx, e, r.index.Catalog.Version)
 		case errors.Is(err, errUnversioned):
@@ -174,7 +184,7 @@ func (r snapshotRead) loadVersions(ctx context.Context, e *engine.Engine, snapsh
 func (l listing[K, V]) ListPage(ctx context.Context, db *ledger.DB, query Query, cursor string, options ...ledger.ReadOption) (page Page[K, V], err error) {
 	e := engine.UnwrapHandle(db)
 	err = e.RunOperation(ctx, "list_page", func(ctx context.Context) error {
-		return l.runSnapshotRead(ctx, e, query, options, func(r snapshotRead) error {
+		readPage := func(r snapshotRead) error {
 			if r.isUnversioned() && !r.isCatalogCurrent {
 				if cursor == "" && r.options.AsOf == nil && query.Limit <= ledger.MaxPageSize {
 					page.Records, err = l.loadShortRange(ctx, e, query, min(cmp.Or(query.Limit, read.DefaultPageSize), maxShortRangeCount), options)
@@ -213,6 +223,10 @@ func (l listing[K, V]) ListPage(ctx context.Context, db *ledger.DB, query Query,
 				page.Cursor = listed.Cursor
 			}
 			return err
+		}
+		return l.runSnapshotRead(ctx, e, query, options, func(r snapshotRead) (bool, error) {
+			err := readPage(r)
+			return len(page.Records) > 0, err
 		})
 	})
 	return page, err
@@ -241,23 +255,30 @@ func (l listing[K, V]) explainCursorMismatch(ctx context.Context, e *engine.Engi
 func (l listing[K, V]) ScanRecords(ctx context.Context, db *ledger.DB, query Query, options ...ledger.ReadOption) iter.Seq2[Record[K, V], error] {
 	e := engine.UnwrapHandle(db)
 	return engine.NewIterator(ctx, e, "scan", func(ctx context.Context, yield func(Record[K, V]) bool) error {
-		return l.runSnapshotRead(ctx, e, query, options, func(r snapshotRead) error {
+		return l.runSnapshotRead(ctx, e, query, options, func(r snapshotRead) (hasYielded bool, _ error) {
 			if r.isUnversioned() && r.options.AsOf == nil && !r.isCatalogCurrent {
-				return l.scanInTransaction(ctx, e, query, options, yield)
+				return false, l.scanInTransaction(ctx, e, query, options, yield)
 			}
 			if err := r.coverRecords(ctx, e); err != nil {
-				return err
+				return false, err
 			}
-			hasYielded := false
+			// A scan cannot be repeated once it has yielded, and the fence of a key type is also raised for the other tables of a group.
+			lacksFence := r.index == nil && r.options.Fences != nil
+			if lacksFence {
+				r.options.Fences = nil
+			}
 			err := r.visitRecords(ctx, e, func(listed, version tree.Entry) (bool, error) {
 				record, err := l.records.decodeListedRecord(l.records.restoreAppendCommit(version), getListedPosition(r.layout, &listed))
 				hasYielded = true
 				return err == nil && yield(record), err
 			})
 			if hasYielded && errors.Is(err, failure.ErrFenced) {
-				return l.index.NewNotReadyError("was dropped during the scan")
+				return true, l.index.NewNotReadyError("was dropped during the scan")
 			}
-			return err
+			if err == nil && lacksFence && !hasYielded {
+				err = l.records.requireKeyType(ctx, e, r.options)
+			}
+			return hasYielded, err
 		})
 	})
 }

@@ -37,6 +37,9 @@ func (t *Table[K, V]) DeclareRetention(db *ledger.DB, retention ledger.Retention
 		if err != nil || c.Tables[d.Name] == nil {
 			return nil, err
 		}
+		if err := c.CheckKeyType(d); err != nil {
+			return nil, err
+		}
 		for _, index := range c.Tables[d.Name].Indexes {
 			ranges = append(ranges, keyrange.ForPrefix(catalog.GetEntryPrefix(index.ID)))
 		}

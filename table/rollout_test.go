@@ -44,7 +44,7 @@ func TestFirstWriteBuildsUniqueIndexOfEmptyTable(t *testing.T) {
 		var instances []*ledger.DB
 		for number := range instanceCount {
 			instances = append(instances, d.openInstance(faultstore.GetStandardProfile()).DB)
-			requireResult(newSchema().agents.ListIndexes(t.Context(), instances[number]))(t)
+			requireSuccess(t, table.RegisterTable(t.Context(), instances[number], newSchema().agents))
 		}
 		var writers sync.WaitGroup
 		var commitCount atomic.Int64

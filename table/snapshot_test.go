@@ -29,7 +29,7 @@ func restoreSnapshot(t *testing.T, db *ledger.DB, timestamp ledger.Timestamp) *l
 func TestSnapshotWithRecordHasItsCatalog(t *testing.T) {
 	runDeployment(t, 2, func(t *testing.T, d deployment) {
 		s, db := newSchema("name", "tag"), d.openDatabase()
-		requireResult(s.agents.ListIndexes(t.Context(), d.openDatabase(withClockOffset(time.Hour))))(t)
+		requireSuccess(t, table.RegisterTable(t.Context(), d.openDatabase(withClockOffset(time.Hour)), s.agents))
 		commit := requireResult(commitWrites(t, db, func(tx *ledger.Tx) { s.agents.InsertRecord(tx, firstKey, agent{Name: "a", Tags: []string{"b"}}) }))(t)
 		restored := restoreSnapshot(t, db, commit.Timestamp)
 
@@ -80,7 +80,7 @@ func TestBackfilledEntryFindsVersionThatWasAnIntent(t *testing.T) {
 	// The manifest is in another partition, so the backfill only reads the record's.
 	runSplitDeployment(t, 2, []string{newSchema().agents.GetInternalKey(firstKey) + table.ManifestSuffix}, func(t *testing.T, d deployment) {
 		s, db := newSchema("name"), d.openDatabase()
-		requireResult(newSchema().agents.ListIndexes(t.Context(), db))(t)
+		requireSuccess(t, table.RegisterTable(t.Context(), db, newSchema().agents))
 		writer := d.openInstance(fixedLatency, ledger.WithStatusPlacement(ledger.DedicatedStatus), func(c *config.Config) { c.IntentExpiry = time.Hour })
 		writer.FailNextCommit(ledgertest.CommitReplyLost)
 		requireError(t, newSchema().putAgent(t, writer.DB, firstKey, agent{Name: "first"}), ledger.ErrUnknownOutcome)

@@ -70,7 +70,7 @@ func TestInsertsWithOneIndexValueDoNotConflict(t *testing.T) {
 		var instances []*ledger.DB
 		for range instanceCount {
 			instances = append(instances, d.openDatabase())
-			requireResult(s.agents.ListIndexes(t.Context(), instances[len(instances)-1]))(t)
+			requireSuccess(t, table.RegisterTable(t.Context(), instances[len(instances)-1], s.agents))
 		}
 		for number := range writerCount {
 			writers.Go(func() {

@@ -71,7 +71,7 @@ func NewUntypedCollection(info CollectionInfo) *UntypedCollection {
 	c := &UntypedCollection{pointReads: pointReads[tuple.Tuple, []byte]{records}, listing: newListing(records), Info: info}
 	if info.Kind == KindTable {
 		c.declaration = newWritableDeclaration(info)
-		records.table = c.declaration
+		records.table, records.keys = c.declaration, tableKeys{keys}
 	}
 	return c
 }
@@ -122,6 +122,16 @@ func (k untypedKeys) checkKey(key tuple.Tuple) error {
 		return fmt.Errorf("%w: key %v is incomplete, expected elements of types %v", ledger.ErrInvalidArgument, key, k)
 	}
 	return err
+}
+
+// tableKeys is the keyCodec of a table, all of whose keys have the same types.
+type tableKeys struct{ untypedKeys }
+
+func (k tableKeys) DecodeKey(key string) (tuple.Tuple, error) {
+	if types := tuple.ListElementTypes(key); !slices.Equal(types, k.untypedKeys) {
+		return nil, fmt.Errorf("the key has types %v, expected %v", types, k.untypedKeys)
+	}
+	return tuple.DecodeTuple(key)
 }
 
 // GetKeyPrefix returns the prefix, in admin.NamespaceTable, of the records whose keys start with the elements of prefix.

@@ -52,8 +52,17 @@ func (l listing[K, V]) WaitForChange(ctx context.Context, db *ledger.DB, query Q
 		}
 		return e.WaitForChange(ctx, &wait, keys, isAwaited, r.options.Fences)
 	}
+	checkAndWait := func(r snapshotRead) (_ bool, err error) {
+		if r.index == nil && r.options.Fences == nil {
+			err = l.records.requireKeyType(ctx, e, r.options)
+		}
+		if err == nil {
+			err = waitForQuery(r)
+		}
+		return true, err
+	}
 	for {
-		if err := l.runSnapshotRead(ctx, e, query, nil, waitForQuery); !errors.Is(err, errTableChanged) {
+		if err := l.runSnapshotRead(ctx, e, query, nil, checkAndWait); !errors.Is(err, errTableChanged) {
 			return err
 		}
 	}

@@ -3,9 +3,7 @@ package catalog
 import (
 	"context"
 	"encoding/json"
-	"errors"
 	"fmt"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -15,7 +13,6 @@ import (
 	"github.com/nuvola-fleet/ledger"
 	"github.com/nuvola-fleet/ledger/internal/base/atomicmax"
 	"github.com/nuvola-fleet/ledger/internal/engine"
-	"github.com/nuvola-fleet/ledger/internal/format/codec"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
 	"github.com/nuvola-fleet/ledger/internal/read"
@@ -82,6 +79,17 @@ func LoadCatalog(ctx context.Context, e *engine.Engine) (*Catalog, error) {
 	return c, nil
 }
 
+// loadCatalogForRead returns a catalog that was current during the call, and is not older than asOf, which may be nil.
+func loadCatalogForRead(ctx context.Context, e *engine.Engine, asOf *read.Snapshot) (*Catalog, error) {
+	if standby := e.GetResolver().Partitions.Directory.Standby; standby != nil && asOf != nil {
+		// Otherwise the checkpoint could pass asOf between this load and the read.
+		if err := standby.RequireTimestamp(ctx, asOf.MaxTimestamp); err != nil {
+			return nil, err
+		}
+	}
+	return LoadCatalog(ctx, e)
+}
+
 // findCachedCatalog returns the catalog that a read at asOf may try, or nil. A standby has no fences that reveal an outdated one.
 func findCachedCatalog(e *engine.Engine, asOf *read.Snapshot) *Catalog {
 	cache := GetCatalogCache(e)
@@ -137,54 +145,6 @@ func RequireFormat(ctx context.Context, e *engine.Engine, version int) error {
 	return e.GetResolver().Partitions.Directory.Format.RequireFormat(ctx, version)
 }
 
-// RegisterTable returns a catalog that has d. Every write needs such a catalog,
-// so a table that the catalog lacks is empty, and its indexes are complete.
-func RegisterTable(ctx context.Context, e *engine.Engine, d *TableDeclaration) (*Catalog, error) {
-	cache := GetCatalogCache(e)
-	if err := cache.registrationLock.Acquire(ctx, 1); err != nil {
-		return nil, err
-	}
-	defer cache.registrationLock.Release(1)
-	if c := cache.Newest.Load(); c != nil && c.Tables[d.Name] != nil {
-		return c, nil
-	}
-	var formatErr error
-	if slices.ContainsFunc(d.GetIndexes(), func(index *IndexDeclaration) bool { return index.Aggregate != nil }) {
-		if formatErr = RequireFormat(ctx, e, codec.Format3); formatErr != nil && !errors.Is(formatErr, ledger.ErrUpgradePending) {
-			return nil, formatErr
-		}
-	}
-	c, err := UpdateCatalog(ctx, e, func(c *Catalog) (bool, error) {
-		if c.Tables[d.Name] != nil {
-			return false, nil
-		}
-		// Version 0.4 compatibility: it cannot maintain an aggregate, so BuildIndex adds those after the finalization.
-		if c.AddTable(d); formatErr != nil {
-			c.Tables[d.Name].Indexes = slices.DeleteFunc(c.Tables[d.Name].Indexes, (*StoredIndex).IsAggregate)
-		}
-		return true, nil
-	})
-	return c, engine.HideUnknownOutcome(err) // The caller has not sent its own writes.
-}
-
-// LoadTableCatalog returns a catalog that has d and was current during the call.
-func LoadTableCatalog(ctx context.Context, e *engine.Engine, d *TableDeclaration) (*Catalog, error) {
-	c, err := LoadCatalog(ctx, e)
-	if err == nil && c.Tables[d.Name] == nil {
-		return RegisterTable(ctx, e, d)
-	}
-	return c, err
-}
-
-// LoadCatalogForRead is LoadTableCatalog, except that it does not register a dropped table.
-func LoadCatalogForRead(ctx context.Context, e *engine.Engine, d *TableDeclaration) (*Catalog, error) {
-	c, err := LoadCatalog(ctx, e)
-	if err == nil && c.Tables[d.Name] == nil && !c.IsTableDropped(d.Name) {
-		return RegisterTable(ctx, e, d)
-	}
-	return c, err
-}
-
 // BindToCatalog calls bind with the cached catalog. Fences reveal a success that
 // is outdated. Nothing reveals an outdated failure, so it repeats that with the current catalog.
 func BindToCatalog[T any](ctx context.Context, e *engine.Engine, d *TableDeclaration, bind func(*Catalog) (*T, error)) (*T, error) {
@@ -193,7 +153,7 @@ func BindToCatalog[T any](ctx context.Context, e *engine.Engine, d *TableDeclara
 			return bound, nil
 		}
 	}
-	c, err := LoadTableCatalog(ctx, e, d)
+	c, err := LoadCatalog(ctx, e)
 	if err != nil {
 		return nil, err
 	}

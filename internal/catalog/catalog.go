@@ -32,7 +32,7 @@ type Catalog struct {
 	// ReclaimedIndexIDs has dropped indexes that have no entries. No object has a key of those in ErasedIndexIDs.
 	ReclaimedIndexIDs []uint64 `json:"reclaimed_index_ids,omitempty"`
 	ErasedIndexIDs    []uint64 `json:"erased_index_ids,omitempty"`
-	// DroppedTables names the last dropped tables, which reads do not register. An earlier release that changes the catalog clears it.
+	// DroppedTables names the last dropped tables, which only a write registers. Version 0.4 clears it when it changes the catalog.
 	DroppedTables []string `json:"dropped_tables,omitempty"`
 
 	// Timestamp is that of the commit of this version. Writes that use the version
@@ -131,9 +131,9 @@ func (c *Catalog) DeleteTable(name string) {
 	c.DroppedTables = names[max(len(names)-maxDroppedTableCount, 0):]
 }
 
-// IsTableDropped reports whether DropTable has removed the table called name, and no write has created it anew.
-func (c *Catalog) IsTableDropped(name string) bool {
-	return c.Tables[name] == nil && slices.Contains(c.DroppedTables, name)
+// IsTableNew reports whether c lacks the table called name, and proves that it has never been dropped.
+func (c *Catalog) IsTableNew(name string) bool {
+	return c.Tables[name] == nil && len(c.DroppedTables) < maxDroppedTableCount && !slices.Contains(c.DroppedTables, name)
 }
 
 func (c *Catalog) AddIndex(table *StoredTable, d *IndexDeclaration, state tabletype.IndexState) {
@@ -156,8 +156,8 @@ func (c *Catalog) GetTable(d *TableDeclaration) (*StoredTable, error) {
 	if table == nil || table.DropVersion != 0 {
 		return nil, d.NewDroppedError()
 	}
-	if table.KeyType != d.KeyType {
-		return nil, fmt.Errorf("%w: table %q is declared with key %s and stored with key %s", ErrSchemaMismatch, d.Name, d.KeyType, table.KeyType)
+	if err := c.CheckKeyType(d); err != nil {
+		return nil, err
 	}
 	return table, nil
 }

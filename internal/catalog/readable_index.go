@@ -2,7 +2,6 @@ package catalog
 
 import (
 	"context"
-	"errors"
 	"fmt"
 
 	"github.com/nuvola-fleet/ledger"
@@ -26,7 +25,7 @@ func BindReadableIndex(ctx context.Context, e *engine.Engine, d *IndexDeclaratio
 			return index, nil
 		}
 	}
-	c, err := LoadCatalog(ctx, e)
+	c, err := loadCatalogForRead(ctx, e, asOf)
 	if err != nil {
 		return nil, err
 	}
@@ -35,15 +34,6 @@ func BindReadableIndex(ctx context.Context, e *engine.Engine, d *IndexDeclaratio
 	}
 	if err := c.checkIndexHistory(ctx, e, d, asOf); err != nil {
 		return nil, err
-	}
-	if !c.IsTableDropped(d.Table.Name) {
-		registered, err := RegisterTable(ctx, e, d.Table)
-		if err == nil {
-			return bindIndex(registered)
-		}
-		if !errors.Is(err, ledger.ErrReadOnly) {
-			return nil, err
-		}
 	}
 	if asOf != nil && asOf.Timestamp >= c.Timestamp {
 		// This read moves a later registration, and thus every write of the table, above asOf.
@@ -55,10 +45,15 @@ func BindReadableIndex(ctx context.Context, e *engine.Engine, d *IndexDeclaratio
 			return BindReadableIndex(ctx, e, d, asOf)
 		}
 	}
+	return c.BindUnregisteredIndex(d)
+}
+
+// BindUnregisteredIndex returns d as an empty index. c lacks its table.
+func (c *Catalog) BindUnregisteredIndex(d *IndexDeclaration) (*BoundIndex, error) {
 	return c.bindStoredIndex(d, &StoredIndex{Definition: d.GetDefinition(), State: tabletype.IndexReady, Versioning: VersioningOn})
 }
 
-// IsUnregistered reports whether x belongs to a dropped table, or to one that a read-only database lacks. No entry has its ID, and no fence tells of its registration.
+// IsUnregistered reports whether x belongs to a table that has not been written, or not since its drop. No entry has its ID, and no fence tells of its registration.
 func (x *BoundIndex) IsUnregistered() bool { return x.Stored.ID == 0 }
 
 func (c *Catalog) BindCompleteIndex(d *IndexDeclaration, asOf *read.Snapshot) (*BoundIndex, error) {

@@ -108,8 +108,19 @@ func (e *Engine) RunOperation(ctx context.Context, name string, run func(context
 	return e.runOperation(ctx, name, nil, run)
 }
 
-// RunKeyRead is RunOperation for a read of key alone. During an overload, those that wait for one head are admitted together.
+// RunKeyRead is RunKeyOperation that passes the entry of key to receive.
 func (e *Engine) RunKeyRead(ctx context.Context, key string, options read.Options, receive func(tree.Entry) error) error {
+	return e.RunKeyOperation(ctx, key, options, func(ctx context.Context, options read.Options) error {
+		entry, err := e.GetReader().GetEntry(ctx, key, options)
+		if err != nil {
+			return err
+		}
+		return receive(entry)
+	})
+}
+
+// RunKeyOperation is RunOperation for a read of key alone. During an overload, those that wait for one head are admitted together.
+func (e *Engine) RunKeyOperation(ctx context.Context, key string, options read.Options, run func(context.Context, read.Options) error) error {
 	partitions := e.resolver.Partitions
 	options.Freshness = cmp.Or(options.Freshness, partitions.RequireFresh())
 	return e.runOperation(ctx, "get", func() string { return partitions.Directory.FindKnownStart(key) }, func(ctx context.Context) error {
@@ -117,11 +128,7 @@ func (e *Engine) RunKeyRead(ctx context.Context, key string, options read.Option
 		if err != nil {
 			return err
 		}
-		entry, err := e.GetReader().GetEntry(ctx, key, options)
-		if err != nil {
-			return err
-		}
-		return receive(entry)
+		return run(ctx, options)
 	})
 }
 

@@ -1,11 +1,13 @@
 package indexing
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 
 	"github.com/nuvola-fleet/ledger"
 	"github.com/nuvola-fleet/ledger/internal/catalog"
+	"github.com/nuvola-fleet/ledger/internal/engine"
 	"github.com/nuvola-fleet/ledger/internal/format/codec"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/format/recordvalue"
@@ -66,6 +68,12 @@ func (s *RunState) bindTable(d *catalog.TableDeclaration) (*catalog.BoundTable, 
 		return s.tables[position], nil
 	}
 	table, err := catalog.BindToCatalog(s.Context, s.Engine, d, func(c *catalog.Catalog) (*catalog.BoundTable, error) { return c.BindTable(d) })
+	if errors.Is(err, catalog.ErrSchemaMismatch) && s.needsRegistration(d) {
+		var c *catalog.Catalog
+		if c, err = catalog.RegisterTable(s.Context, s.Engine, d); err == nil {
+			table, err = c.BindTable(d)
+		}
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -74,6 +82,11 @@ func (s *RunState) bindTable(d *catalog.TableDeclaration) (*catalog.BoundTable, 
 	s.Transaction.RequireCommitAfter(table.Catalog.Timestamp)
 	s.tables = append(s.tables, table)
 	return table, nil
+}
+
+// needsRegistration reports whether a write of the run is to register d. The instance has loaded a catalog.
+func (s *RunState) needsRegistration(d *catalog.TableDeclaration) bool {
+	return s.isApplicationWrite && catalog.GetCatalogCache(s.Engine).Newest.Load().Tables[d.Name] == nil
 }
 
 // getFinalEntries returns the entries that the commit gives the record of change.
@@ -95,6 +108,15 @@ func (s *RunState) getFinalEntries(change *recordChange) ([]catalog.IndexEntry, 
 
 // finishWrites completes the writes of the closure, from the old and the final state of each record.
 func (s *RunState) finishWrites() error {
+	for _, change := range s.changes {
+		// A registration would conflict with the run's own read of the catalog, or wait for its lock.
+		if s.hasReadCatalog && s.needsRegistration(change.table) {
+			s.unregisteredTables = append(s.unregisteredTables, change.table)
+		}
+	}
+	if len(s.unregisteredTables) > 0 {
+		return engine.ErrRerun
+	}
 	if err := s.readOldRecords(s.changes); err != nil {
 		return err
 	}

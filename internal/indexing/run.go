@@ -42,6 +42,12 @@ type RunState struct {
 	currentCatalog  *catalog.Catalog
 	indexedPrefixes map[string]bool
 
+	// isApplicationWrite lets the run register the tables that it writes. A job finds its tables registered, unless they have been dropped.
+	isApplicationWrite bool
+	// If hasReadCatalog is set, unregisteredTables are registered after the run, which is then repeated.
+	hasReadCatalog     bool
+	unregisteredTables []*catalog.TableDeclaration
+
 	// fenceVersion is the lowest catalog version that the run has declared, or 0.
 	fenceVersion uint64
 	// failure is the first error that makes the run's result meaningless, even if the closure ignores it.
@@ -63,7 +69,12 @@ func GetRunState(run *engine.Run) *RunState {
 	return run.Extension.(*RunState)
 }
 
-func GetWriteState(tx *ledger.Tx) *RunState { return GetRunState(engine.UnwrapHandle(tx).GetRun()) }
+// GetWriteState returns the state of an application's transaction.
+func GetWriteState(tx *ledger.Tx) *RunState {
+	state := GetRunState(engine.UnwrapHandle(tx).GetRun())
+	state.isApplicationWrite = true
+	return state
+}
 
 func (s *RunState) recordFailure(err error) error {
 	if s.failure == nil {
@@ -98,6 +109,13 @@ func (s *RunState) ExplainFailure(err error) error {
 			return err
 		}
 		return engine.ErrRerun
+	}
+	if errors.Is(err, engine.ErrRerun) {
+		for _, d := range s.unregisteredTables {
+			if _, err := catalog.RegisterTable(s.Context, s.Engine, d); err != nil {
+				return err
+			}
+		}
 	}
 	// Any refusal of finishWrites, and the size of a commit, may come from an index that has been dropped.
 	if errors.Is(err, s.writeFailure) && isCatalogRefusal(err) || len(s.addedEntries) > 0 && errors.Is(err, ledger.ErrTooLarge) {
@@ -154,13 +172,10 @@ func (s *RunState) explainRefusal(refusal error) error {
 
 // BindIndex returns d if the run can read it, and declares its fence.
 func (s *RunState) BindIndex(d *catalog.IndexDeclaration) (*catalog.BoundIndex, error) {
-	index, err := catalog.BindReadableIndex(s.Context, s.Engine, d, s.Options.AsOf)
-	if err == nil && index.IsUnregistered() && slices.ContainsFunc(s.changes, func(change *recordChange) bool { return change.table.Name == d.Table.Name }) {
-		// The entries of the run's own writes need the ID of the index.
-		if _, err = catalog.RegisterTable(s.Context, s.Engine, d.Table); err == nil {
-			index, err = catalog.BindReadableIndex(s.Context, s.Engine, d, nil)
-		}
+	if index, err := s.bindUnregisteredIndex(d); index != nil || err != nil {
+		return index, s.recordFailure(err)
 	}
+	index, err := catalog.BindReadableIndex(s.Context, s.Engine, d, s.Options.AsOf)
 	isRefused := errors.Is(err, catalog.ErrIndexNotReady) || errors.Is(err, catalog.ErrSchemaMismatch)
 	if isRefused && s.Transaction == nil || err == nil && index.IsUnregistered() {
 		if err := s.dependOnCatalog(d, !isRefused); err != nil {
@@ -177,6 +192,33 @@ func (s *RunState) BindIndex(d *catalog.IndexDeclaration) (*catalog.BoundIndex, 
 	}
 	s.RequireFence(index.Prefix, "", index.Catalog.Version)
 	return index, nil
+}
+
+// bindUnregisteredIndex returns nil unless the cached catalog lacks d's table, and so does the one that the run then reads.
+func (s *RunState) bindUnregisteredIndex(d *catalog.IndexDeclaration) (*catalog.BoundIndex, error) {
+	// The entries of the run's own writes need the ID of the index.
+	if position := slices.IndexFunc(s.changes, func(change *recordChange) bool { return change.table.Name == d.Table.Name }); position >= 0 {
+		_, err := s.bindTable(s.changes[position].table)
+		return nil, err
+	}
+	if cached := catalog.GetCatalogCache(s.Engine).Newest.Load(); s.Options.AsOf != nil || cached == nil || cached.Tables[d.Table.Name] != nil {
+		return nil, nil
+	}
+	c, err := s.readCatalog()
+	if err != nil || c.Tables[d.Table.Name] != nil {
+		return nil, err
+	}
+	return c.BindUnregisteredIndex(d)
+}
+
+// readCatalog adds the catalog to the reads of the run, and returns the newer of that and the cached one.
+func (s *RunState) readCatalog() (*catalog.Catalog, error) {
+	c, err := catalog.ReadCatalog(s.Context, s.Source)
+	if err != nil {
+		return nil, err
+	}
+	s.hasReadCatalog = true
+	return catalog.CacheCatalog(s.Engine, c), nil
 }
 
 // mayPrecedeBackfill reports whether the run may use heads from before the end of index's backfill, or before it was versioned.
@@ -206,7 +248,7 @@ func (s *RunState) ReadEntries(index *catalog.BoundIndex, scan read.Scan) ([]tre
 // A read transaction first takes the entry as a hint, from a head of any age and outside its reads. If the
 // record has the value, no other record has it, so the index's partition needs no fresh GET and no validation.
 func (s *RunState) ReadUniqueValue(index *catalog.BoundIndex, value string) ([]tree.Entry, error) {
-	if s.Transaction == nil && s.Options.AsOf == nil {
+	if s.Transaction == nil && s.Options.AsOf == nil && !index.IsUnregistered() {
 		if versions, err := s.followHint(index, value); err != nil || versions != nil {
 			return versions, s.recordFailure(err)
 		}
@@ -254,6 +296,9 @@ func (s *RunState) getStoredEntries(scan read.Scan) ([]tree.Entry, error) {
 
 // getEntries returns the entries of scan as the run's record writes would leave them.
 func (s *RunState) getEntries(index *catalog.BoundIndex, scan read.Scan) (entries []tree.Entry, err error) {
+	if index.IsUnregistered() {
+		return nil, nil
+	}
 	if len(s.changes) == 0 {
 		return s.getStoredEntries(scan)
 	}
@@ -302,11 +347,11 @@ func (s *RunState) dependOnCatalog(d *catalog.IndexDeclaration, isUnregistered b
 	if s.Options.AsOf != nil {
 		return nil
 	}
-	c, err := catalog.ReadCatalog(s.Context, s.Source)
+	c, err := s.readCatalog()
 	if err != nil {
 		return err
 	}
-	if _, err := catalog.CacheCatalog(s.Engine, c).BindCompleteIndex(d, nil); err == nil || isUnregistered && c.Tables[d.Table.Name] != nil {
+	if _, err := c.BindCompleteIndex(d, nil); err == nil || isUnregistered && c.Tables[d.Table.Name] != nil {
 		return engine.ErrRerun
 	}
 	return nil

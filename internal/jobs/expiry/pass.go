@@ -106,7 +106,7 @@ func (s *sweeper) listDueRecords(ctx context.Context, start string, limit int) (
 			if err != nil {
 				return err
 			}
-			entries, err := tx.GetSession().GetRange(ctx, read.Scan{Keys: keyrange.Range{Start: index.Prefix + start, End: index.Prefix + s.dueValues.End}, Limit: limit})
+			entries, err := indexing.GetRunState(tx.GetRun()).ReadEntries(index, read.Scan{Keys: keyrange.Range{Start: index.Prefix + start, End: index.Prefix + s.dueValues.End}, Limit: limit})
 			if keys = index.ListRecordKeys(entries); err != nil || len(entries) == 0 {
 				s.oldestDueTime.Store(nil)
 				return err

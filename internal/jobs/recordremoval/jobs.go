@@ -32,9 +32,9 @@ func init() {
 	}
 }
 
-// RemovePrefix runs the job of kind for the record, stream or parent whose keys start with prefix.
-func RemovePrefix(ctx context.Context, e *engine.Engine, jobID string, kind jobs.Kind, prefix string) error {
-	return removal.RunRemoval(ctx, e, jobs.Request{ID: jobID, Kind: kind, Scope: keyrange.Set{keyrange.ForPrefix(prefix)}})
+// RemovePrefix runs the job of kind for the record, stream or parent whose keys start with prefix. checks are as in removal.RunRemoval.
+func RemovePrefix(ctx context.Context, e *engine.Engine, jobID string, kind jobs.Kind, prefix string, checks ...func(*engine.Run) error) error {
+	return removal.RunRemoval(ctx, e, jobs.Request{ID: jobID, Kind: kind, Scope: keyrange.Set{keyrange.ForPrefix(prefix)}}, checks...)
 }
 
 // eraseValues leaves stubs of the one record in r.Keys.

@@ -52,11 +52,19 @@ type progress struct {
 	NextKey []byte `json:"next_key,omitempty"`
 }
 
-// RunRemoval runs the job of request as an operation of e.
-func RunRemoval(ctx context.Context, e *engine.Engine, request jobs.Request) error {
+// RunRemoval runs the job of request as an operation of e. checks run first in the transaction that starts it.
+func RunRemoval(ctx context.Context, e *engine.Engine, request jobs.Request, checks ...func(*engine.Run) error) error {
 	plan := planners[request.Kind](e, jobs.Definition{Scope: request.Scope, Parameters: request.Parameters})
 	request.PrepareStart = func(ctx context.Context) (func(*jobs.Batch) error, error) {
-		return plan.prepareTransaction(ctx, progress{}, head.MaxTimestamp)
+		firstBatch, err := plan.prepareTransaction(ctx, progress{}, head.MaxTimestamp)
+		return func(batch *jobs.Batch) error {
+			for _, check := range checks {
+				if err := check(batch.Run); err != nil {
+					return err
+				}
+			}
+			return firstBatch(batch)
+		}, err
 	}
 	name := engine.OperationErase
 	if !request.Kind.IsErasure() {

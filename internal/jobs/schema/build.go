@@ -28,7 +28,7 @@ func BuildIndex(ctx context.Context, e *engine.Engine, d *catalog.IndexDeclarati
 	if err := waitForRollout(ctx, e, d, options); err != nil {
 		return err
 	}
-	c, err := editTable(ctx, e, d.Table, func(c *catalog.Catalog, table *catalog.StoredTable) (bool, error) {
+	c, err := editStoredTable(ctx, e, d.Table, func(c *catalog.Catalog, table *catalog.StoredTable) (bool, error) {
 		if _, err := c.GetTable(d.Table); err != nil || table.FindIndex(d.Name) != nil {
 			return false, err
 		}
@@ -132,18 +132,19 @@ func closeIndex(ctx context.Context, e *engine.Engine, prefix string, version ui
 	return maxClock, err
 }
 
-// editTable is UpdateCatalog for one table, which it registers first.
-func editTable(ctx context.Context, e *engine.Engine, d *catalog.TableDeclaration, edit func(*catalog.Catalog, *catalog.StoredTable) (bool, error)) (c *catalog.Catalog, err error) {
-	if err := catalog.RunStep(ctx, e, func(ctx context.Context) error {
-		_, err := catalog.LoadTableCatalog(ctx, e, d)
+// RegisterNewTable is catalog.RegisterNewTable as a step. It reports whether the catalog has d. If not, the next write registers d with its indexes.
+func RegisterNewTable(ctx context.Context, e *engine.Engine, d *catalog.TableDeclaration) (isRegistered bool, err error) {
+	err = catalog.RunStep(ctx, e, func(ctx context.Context) error {
+		c, err := catalog.RegisterNewTable(ctx, e, d)
+		if isRegistered = err == nil && c.Tables[d.Name] != nil; isRegistered {
+			return c.CheckKeyType(d)
+		}
 		return err
-	}); err != nil {
-		return nil, err
-	}
-	return editStoredTable(ctx, e, d, edit)
+	})
+	return isRegistered, err
 }
 
-// editStoredTable is editTable for the later steps of an operation, which must not register a table that has been dropped since.
+// editStoredTable is UpdateCatalog for one table. It fails if that has been dropped.
 func editStoredTable(ctx context.Context, e *engine.Engine, d *catalog.TableDeclaration, edit func(*catalog.Catalog, *catalog.StoredTable) (bool, error)) (*catalog.Catalog, error) {
 	return EditCatalog(ctx, e, func(c *catalog.Catalog) (bool, error) {
 		if table := c.Tables[d.Name]; table != nil && table.DropVersion == 0 {

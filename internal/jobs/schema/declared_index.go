@@ -13,7 +13,7 @@ import (
 )
 
 // BuildStoredIndex is BuildIndex with the definition that the catalog has for the index, or for its last dropped predecessor.
-func BuildStoredIndex(ctx context.Context, e *engine.Engine, tableName, name string, options tabletype.BuildOptions) error {
+func BuildStoredIndex(ctx context.Context, e *engine.Engine, declared *catalog.TableDeclaration, name string, options tabletype.BuildOptions) error {
 	var c *catalog.Catalog
 	err := catalog.RunStep(ctx, e, func(ctx context.Context) (err error) {
 		c, err = catalog.LoadCatalog(ctx, e)
@@ -22,11 +22,14 @@ func BuildStoredIndex(ctx context.Context, e *engine.Engine, tableName, name str
 	if err != nil {
 		return err
 	}
-	definition := findDefinition(c.Tables[tableName], name)
-	if definition == "" {
-		return fmt.Errorf("%w: table %q has never had an index %q", ledger.ErrNotFound, tableName, name)
+	if err := c.CheckKeyType(declared); err != nil {
+		return err
 	}
-	table, err := c.BindStoredTable(tableName)
+	definition := findDefinition(c.Tables[declared.Name], name)
+	if definition == "" {
+		return fmt.Errorf("%w: table %q has never had an index %q", ledger.ErrNotFound, declared.Name, name)
+	}
+	table, err := c.BindStoredTable(declared.Name)
 	if err != nil {
 		return err
 	}

@@ -33,8 +33,8 @@ func DropTable(ctx context.Context, e *engine.Engine, jobID string, d *catalog.T
 	request := jobs.Request{ID: jobID, Kind: jobs.KindDropTable, Scope: keyrange.Set{d.GetAllKeys()}, Description: d.Name}
 	return runDrop(ctx, e, "drop_table", request, dropTarget{Table: d.Name}, func(c *catalog.Catalog) (bool, error) {
 		table := c.Tables[d.Name]
-		if table == nil || table.DropVersion != 0 {
-			return false, nil
+		if err := c.CheckKeyType(d); err != nil || table == nil || table.DropVersion != 0 {
+			return false, err
 		}
 		table.DropVersion = c.Version + 1
 		return true, nil
@@ -45,8 +45,11 @@ func DropTable(ctx context.Context, e *engine.Engine, jobID string, d *catalog.T
 func DropIndex(ctx context.Context, e *engine.Engine, jobID string, d *catalog.TableDeclaration, name string) error {
 	request := jobs.Request{ID: jobID, Kind: jobs.KindDropIndex, Description: d.Name + " " + name}
 	return runDrop(ctx, e, "drop_index", request, dropTarget{d.Name, name}, func(c *catalog.Catalog) (bool, error) {
-		if c.Tables[d.Name] == nil {
+		if c.IsTableNew(d.Name) {
 			c.AddTable(d) // Otherwise the first write would create the index.
+		}
+		if err := c.CheckKeyType(d); err != nil || c.Tables[d.Name] == nil {
+			return false, err
 		}
 		if c.Tables[d.Name].DropVersion != 0 {
 			return false, d.NewDroppedError()

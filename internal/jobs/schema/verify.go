@@ -86,10 +86,10 @@ func (v *Verification) verifySnapshot(ctx context.Context, selected []*catalog.B
 	return err
 }
 
-// selectIndexes opens the snapshot, and returns the indexes that are ready both before and after that. A dropped table gets no snapshot.
+// selectIndexes opens the snapshot, and returns the indexes that are ready both before and after that. An unregistered table gets no snapshot.
 func (v *Verification) selectIndexes(ctx context.Context) (indexes []*catalog.BoundIndex, err error) {
-	before, err := catalog.LoadCatalogForRead(ctx, v.Engine, v.Table)
-	if err != nil || before.IsTableDropped(v.Table.Name) {
+	before, err := catalog.LoadCatalog(ctx, v.Engine)
+	if err != nil || before.Tables[v.Table.Name] == nil {
 		v.snapshot = nil
 		return nil, err
 	}

@@ -108,11 +108,8 @@ func (w *ParentWriter) CheckChanges(ctx context.Context, source changeSource) (r
 
 // commitChanges writes each changed key once, so a record always has either its old state or its new one.
 func (w *ParentWriter) commitChanges(ctx context.Context, source changeSource) (report tabletype.ChangeReport, err error) {
-	for _, d := range w.newTables {
-		if err := catalog.RunStep(ctx, w.Engine, func(ctx context.Context) error {
-			_, err := catalog.LoadTableCatalog(ctx, w.Engine, d)
-			return err
-		}); err != nil {
+	if len(w.newTables) > 0 {
+		if _, err := w.job.RunBatch(ctx, func(batch *jobs.Batch) error { return catalog.AddTables(batch.Run, w.newTables...) }); err != nil {
 			return report, err
 		}
 	}

@@ -39,7 +39,7 @@ var tableMutations = []Mutation{
 		{"internal/catalog/aggregate.go", ` || x.Stored.HasReaders`, ``},
 	}},
 	{"aggregate-precedes-finalization", "table", "TestAggregateNeedsFinalizedUpgrade", []Edit{
-		{"internal/catalog/cache.go", `c.AddTable(d); formatErr != nil`, `c.AddTable(d); false`},
+		{"internal/catalog/registration.go", `c.AddTable(d); formatErr != nil`, `c.AddTable(d); false`},
 	}},
 	{"moved-unique-value-is-skipped", "table", "TestLookupDoesNotTrustCachedEntry", []Edit{
 		{"internal/indexing/maintain.go", `oldOwner == entry.RecordKey`, `oldOwner != ""`},

@@ -104,9 +104,10 @@ func TestCallsWithoutWritesDoNotFinalizeUpgrade(t *testing.T) {
 			_, err = admin.BackUpDatabase(ctx, canary.DB, memstore.NewStore(), admin.BackupOptions{History: true})
 			requireNoError(c.t, err)
 			_, err = devicesBySerial.LoadRecord(ctx, canary.DB, "A1") // The database lacks this table.
-			requireErrorIs(c.t, err, ledger.ErrUpgradePending)
-			_, err = devicesBySerial.ListPage(ctx, canary.DB, table.Query{}, "")
-			requireErrorIs(c.t, err, ledger.ErrUpgradePending)
+			requireErrorIs(c.t, err, ledger.ErrNotFound)
+			page, err := devicesBySerial.ListPage(ctx, canary.DB, table.Query{}, "")
+			requireNoError(c.t, err)
+			requireEqual(c.t, "record count", len(page.Records), 0)
 		})
 		c.requireFormatVersion(1)
 		requireNoError(c.t, admin.FinalizeUpgrade(ctx, c.operator.DB))

@@ -1,0 +1,74 @@
+package catalog
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"github.com/nuvola-fleet/ledger"
+	"github.com/nuvola-fleet/ledger/internal/engine"
+	"github.com/nuvola-fleet/ledger/internal/format/codec"
+)
+
+// Every write needs a catalog that has its table, so a table that the catalog lacks is empty, and its indexes are complete.
+// No read registers a table. An application's write or import does, and so does a change of the indexes of a table that has never been dropped.
+
+// RegisterTable returns a catalog that has d.
+func RegisterTable(ctx context.Context, e *engine.Engine, d *TableDeclaration) (*Catalog, error) {
+	return registerTable(ctx, e, d, func(c *Catalog) bool { return c.Tables[d.Name] == nil })
+}
+
+// RegisterNewTable is RegisterTable that leaves a table absent if it may have been dropped.
+func RegisterNewTable(ctx context.Context, e *engine.Engine, d *TableDeclaration) (*Catalog, error) {
+	isNew := func(c *Catalog) bool { return c.IsTableNew(d.Name) }
+	if c, err := LoadCatalog(ctx, e); err != nil || !isNew(c) {
+		return c, err
+	}
+	return registerTable(ctx, e, d, isNew)
+}
+
+func registerTable(ctx context.Context, e *engine.Engine, d *TableDeclaration, isNeeded func(*Catalog) bool) (*Catalog, error) {
+	cache := GetCatalogCache(e)
+	if err := cache.registrationLock.Acquire(ctx, 1); err != nil {
+		return nil, err
+	}
+	defer cache.registrationLock.Release(1)
+	if c := cache.Newest.Load(); c != nil && !isNeeded(c) {
+		return c, nil
+	}
+	var formatErr error
+	if slices.ContainsFunc(d.GetIndexes(), func(index *IndexDeclaration) bool { return index.Aggregate != nil }) {
+		if formatErr = RequireFormat(ctx, e, codec.Format3); formatErr != nil && !errors.Is(formatErr, ledger.ErrUpgradePending) {
+			return nil, formatErr
+		}
+	}
+	c, err := UpdateCatalog(ctx, e, func(c *Catalog) (bool, error) {
+		if !isNeeded(c) {
+			return false, nil
+		}
+		// Version 0.4 compatibility: it cannot maintain an aggregate, so BuildIndex adds those after the finalization.
+		if c.AddTable(d); formatErr != nil {
+			c.Tables[d.Name].Indexes = slices.DeleteFunc(c.Tables[d.Name].Indexes, (*StoredIndex).IsAggregate)
+		}
+		return true, nil
+	})
+	return c, engine.HideUnknownOutcome(err) // The caller has not sent its own writes.
+}
+
+// AddTables registers those of declarations that the catalog lacks, in the transaction of a job.
+func AddTables(run *engine.Run, declarations ...*TableDeclaration) error {
+	c, err := ReadCatalog(run.Context, run.Transaction)
+	if err != nil {
+		return err
+	}
+	tableCount := len(c.Tables)
+	for _, d := range declarations {
+		if c.Tables[d.Name] == nil {
+			c.AddTable(d)
+		}
+	}
+	if len(c.Tables) == tableCount {
+		return nil
+	}
+	return c.WriteNextVersion(run.Transaction)
+}
