@@ -1,6 +1,7 @@
 # Timestamp order needs a common clock
 
-**Ended** by [measured and stored offsets](fleet-time.md). For store-only instances the bound is a stated assumption. The rest describes version 0.4.
+**Open** for store-only instances without a stored offset. [Measured and stored offsets](fleet-time.md) have ended it elsewhere. For a while its test required the wrong order;
+`TestStoreOnlyCommitsKeepOrderAtClockOffsetWithoutStoredBound` is an expected failure again. The rest describes version 0.4.
 
 Without a steady store clock no fix is possible while independent commits stay independent. With one, an attempt has failed. It is the remainder of [the clock offset bug](bug-clock-offset-shows-two-claims.md), which an
 independent model-run test found.

@@ -38,5 +38,5 @@ A wall clock within 2 s of the store's bounds counted as correct, and the bounds
 | Report every lag behind the upper bound | Not built. On S3 each new process would write a report |
 | **Report the lag beyond an allowance, which retention always subtracts: 2 s if the store's time is an estimate, and 0 if it is exact** | Chosen. Correct clocks cost no request |
 
-`ComputeExpiryTime` now takes the later clock whatever the verdict, so a clock that is ahead lengthens the lifetime. The lag is checked when a transaction begins. A step back by under 3 s
-during one is not reported for that transaction, whose commit can then expire early by the step, less the allowance.
+`ComputeExpiryTime` now takes the later clock whatever the verdict, so a clock that is ahead lengthens the lifetime. The lag was checked only when a transaction began,
+which [missed a step during it, and every bulk load](bug-unreported-clock-lag.md).

@@ -21,6 +21,13 @@ func (s clockSample) getLagAllowance() time.Duration {
 	return clockTolerance
 }
 
+// ReadReportedMicros returns the instance's time for a value's timestamp, once a report covers any lag of that very reading.
+// A clock can step at any instruction, so the check of an earlier reading does not suffice. With correct clocks it sends no request.
+func (c *Clock) ReadReportedMicros(ctx context.Context, names Names) (uint64, error) {
+	reading := c.readClocks()
+	return uint64(max(reading.getTime(reading.source).UnixMicro(), 1)), c.storeClockLags(ctx, names, reading)
+}
+
 // storeClockLags reports the lag behind each clock separately, because retention ignores the report of a clock that is far ahead.
 func (c *Clock) storeClockLags(ctx context.Context, names Names, reading clockReading) error {
 	if err := c.storeClockLag(ctx, names, reading, reading.wallTime); err != nil {

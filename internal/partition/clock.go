@@ -45,6 +45,9 @@ func (m *Manager) RunClockSelection(ctx context.Context, selectClock func(contex
 	})
 }
 
+// IsSelectingClock reports whether WaitForClock would wait.
+func (m *Manager) IsSelectingClock() bool { return m.observed.selected.Load() != nil }
+
 // WaitForClock returns at once, except in a new member that has not measured the fleet's clocks yet.
 func (m *Manager) WaitForClock(ctx context.Context) error {
 	if selected := m.observed.selected.Load(); selected != nil {

@@ -129,6 +129,7 @@ func (m *Manager) observeClocks(h *head.Contents, latestWriteTime uint64) {
 	m.Store.ObserveMaxOffsetVersion(h.GetClockOffsetVersion())
 	m.observed.clock.RaiseValue(h.Clock)
 	m.Oracle.ObserveVersion(h.GetOracleVersion())
+	m.Directory.Format.ObserveHeadFormat(h.FormatVersion)
 }
 
 func (h routeHost) NoticeDecodedHead(decoded *head.Head) {

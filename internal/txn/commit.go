@@ -1,6 +1,7 @@
 package txn
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"time"
@@ -74,10 +75,11 @@ func (a *attempt) validateAttempt(ctx context.Context, commit *head.Request) err
 
 // sendCommit returns nil if the attempt has committed.
 func (a *attempt) sendCommit(ctx context.Context, commit *head.Request) error {
-	if err := ctx.Err(); err != nil {
+	timestamp, err := a.store.ReadReportedMicros(ctx, a.partitions.Directory.Names)
+	if err = cmp.Or(ctx.Err(), err); err != nil {
 		return a.settleOutcome(ctx, err)
 	}
-	commit.Timestamp, a.maxWallTime = a.Settings.GetWallMicros(), a.partitions.GetMaxWallMicros()
+	commit.Timestamp, a.maxWallTime = timestamp, a.partitions.GetMaxWallMicros()
 	defer a.prioritizeHead(ctx, a.statusView.Keys.Start)()
 	submission := a.newSubmission(commit)
 	if a.state == stateInDoubt {

@@ -71,12 +71,16 @@ func (a *attempt) planConditionalCommit(ctx context.Context, all items) (parts [
 	if target == nil || a.call.oracle.isBounded {
 		return nil, nil
 	}
+	timestamp, err := a.store.ReadReportedMicros(ctx, a.partitions.Directory.Names)
+	if err != nil {
+		return nil, err
+	}
 	a.owner.PrimaryKey, a.owner.BaseRevision = primary.writes[0].GetRoutingKey(), target.EstimateRevision()
 	a.conditional = &conditionalCommit{prewriteID: a.partitions.NewRequestID()}
 	a.conditional.ConditionalCommit = target.SendConditionalCommit(&head.Request{
 		Kind: head.KindCommit, BaseRevision: a.owner.BaseRevision, RoutingKey: a.owner.PrimaryKey, Span: primary.span,
 		Owner: a.owner, Reads: primary.reads, Writes: primary.writes, Fences: a.call.listFences(),
-		Timestamp: a.Settings.GetWallMicros(), MinTimestamp: a.minTimestamp.GetValue(), MaxTimestamp: head.MaxTimestamp,
+		Timestamp: timestamp, MinTimestamp: a.minTimestamp.GetValue(), MaxTimestamp: head.MaxTimestamp,
 		Prerequisite: head.Prerequisite{RoutingKey: other.span.Start, RequestID: a.conditional.prewriteID},
 	})
 	err = background.RunParallel(ctx, 2, func(ctx context.Context, index int) (err error) {

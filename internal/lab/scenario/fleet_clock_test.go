@@ -51,9 +51,9 @@ func (f *clockedFleet) openMember(clockID uint64, offsets clockOffsets) *clocked
 	return f.openMemberAt(f.network.AddNode(), clockID, offsets)
 }
 
-func (f *clockedFleet) openMemberAt(node *memnet.Node, clockID uint64, offsets clockOffsets) *clockedInstance {
+func (f *clockedFleet) openMemberAt(node *memnet.Node, clockID uint64, offsets clockOffsets, options ...ledger.Option) *clockedInstance {
 	offsets.store, offsets.uncertainty = offsets.store+time.Second, 2*time.Second
-	m := f.openClockedInstance(clockID, offsets, func(settings *config.Config) { settings.Peers = node })
+	m := f.openClockedInstance(clockID, offsets, append(options, func(settings *config.Config) { settings.Peers = node })...)
 	f.members = append(f.members, m)
 	return m
 }
@@ -294,7 +294,7 @@ func TestNewMemberUsesFleetTimeAfterInterruption(t *testing.T) {
 			runWithClockedFleet(t, func(f *clockedFleet, offset time.Duration) {
 				f.requireExactCommit(f.addMachines(0, 0))
 				node := f.network.AddNode()
-				joiner := f.openMemberAt(node, 3, clockOffsets{wall: offset})
+				joiner := f.openMemberAt(node, 3, clockOffsets{wall: offset}, ledger.WithOperationTimeout(4*time.Minute)) // A paused node's timers keep running.
 				leads := make(chan time.Duration)
 				go func() { leads <- time.Until(joiner.GetTimestamp().GetTime()) }()
 				interrupt(joiner, node)

@@ -8,6 +8,7 @@ import (
 
 	"github.com/nuvola-fleet/ledger"
 	"github.com/nuvola-fleet/ledger/admin"
+	"github.com/nuvola-fleet/ledger/internal/lab/knownbug"
 	"github.com/nuvola-fleet/ledger/internal/lab/scenario"
 )
 
@@ -126,11 +127,12 @@ func TestAsOfWallTimeHasShortCallBesideWrongStoreClock(t *testing.T) {
 	})
 }
 
-// docs/limits.md states this limit.
-func TestStoreOnlyCommitsAreReversedAtClockOffsetWithoutStoredBound(t *testing.T) {
+func TestStoreOnlyCommitsKeepOrderAtClockOffsetWithoutStoredBound(t *testing.T) {
+	bug := knownbug.ExpectFailure(t, "timestamp-order-without-common-clock")
 	runScenario(t, threePartitions, func(c *cluster) {
 		feedCount, asOfCount := c.countMaxClaims(c.openInstance(withClockOffset(150*time.Millisecond)), c.openInstance())
-		requireEqual(c.t, "claims in the ordered feed", feedCount, 2)
-		requireEqual(c.t, "claims in AsOf", asOfCount, 2)
+		if feedCount != 1 || asOfCount != 1 {
+			bug.Errorf("the ordered feed shows %d claims at once and AsOf %d, expected 1", feedCount, asOfCount)
+		}
 	})
 }

@@ -61,9 +61,17 @@ func CreateRecord(ctx context.Context, client *storeio.Client, name string, job 
 	if err := directory.ProbeStore(ctx, client); err != nil {
 		return err
 	}
-	record := Record{LoadTime: client.Settings.GetWallMicros(), Job: job}
+	record := Record{Name: name, Job: job}
 	client.Settings.FillRandom(record.DatabaseID[:])
-	return client.CreateObject(ctx, name, record.encodeRecord())
+	return record.createAtPresent(ctx, client)
+}
+
+// createAtPresent stores r with the present as its LoadTime, which becomes the timestamp of the records that have none.
+func (r Record) createAtPresent(ctx context.Context, client *storeio.Client) (err error) {
+	if r.LoadTime, err = client.ReadReportedMicros(ctx, storeio.NewNames(r.DatabaseID)); err != nil {
+		return err
+	}
+	return client.CreateObject(ctx, r.Name, r.encodeRecord())
 }
 
 // ReplaceJob stores job, unless the record has changed since r was read. Either way, r becomes the stored record.
@@ -79,7 +87,7 @@ func (r *Record) ReplaceJob(ctx context.Context, client *storeio.Client, job []b
 // RegisterLoad stores the record of a load whose caller has chosen id. Every call for id returns the wall time of the first.
 func RegisterLoad(ctx context.Context, client *storeio.Client, id storeio.DatabaseID) (loadTime uint64, err error) {
 	name := RecordPrefix + hex.EncodeToString(id[:])
-	if err := client.CreateObject(ctx, name, Record{DatabaseID: id, LoadTime: client.Settings.GetWallMicros()}.encodeRecord()); err != nil {
+	if err := (Record{Name: name, DatabaseID: id}).createAtPresent(ctx, client); err != nil {
 		return 0, err
 	}
 	record, err := ReadRecord(ctx, client, name)

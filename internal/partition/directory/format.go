@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"sync/atomic"
+	"time"
 
 	"github.com/nuvola-fleet/ledger/internal/base/failure"
 	"github.com/nuvola-fleet/ledger/internal/format/codec"
@@ -12,12 +13,16 @@ import (
 	"github.com/nuvola-fleet/ledger/objectstore"
 )
 
+const markerReloadInterval = 5 * time.Second
+
 // Format is what an instance knows of the creation marker of its database.
 type Format struct {
 	client *storeio.Client
 	names  storeio.Names
 	// known is nil only within OpenDirectory.
 	known atomic.Pointer[marker]
+	// nextReloadUptime is the earliest time of the next reload by ObserveHeadFormat.
+	nextReloadUptime atomic.Int64
 }
 
 // GetVersion returns the last storage format whose upgrade is complete.
@@ -38,6 +43,21 @@ func (f *Format) MayHaveLegacyValues() bool { return f.known.Load().hasLegacyVal
 func (f *Format) ReloadMarker(ctx context.Context) error {
 	_, err := f.readMarker(ctx)
 	return err
+}
+
+// ObserveHeadFormat reloads the marker in the background if a head has a later format than the active one. An instance
+// that commits nothing would otherwise never learn of an upgrade. During one, it sends a GET per markerReloadInterval.
+func (f *Format) ObserveHeadFormat(version int) {
+	if f.HasFormat(version) || version <= codec.BaseVersion {
+		return
+	}
+	if due, uptime := f.nextReloadUptime.Load(), f.client.GetUptime(); int64(uptime) >= due && f.nextReloadUptime.CompareAndSwap(due, int64(uptime+markerReloadInterval)) {
+		f.client.Tasks.StartGoroutine(func(ctx context.Context) {
+			ctx, cancel := context.WithTimeout(ctx, markerReloadInterval)
+			defer cancel()
+			_ = f.ReloadMarker(ctx) // The next head repeats it.
+		})
+	}
 }
 
 // readMarker accepts a missing marker, whose creator stopped after the descriptor.
