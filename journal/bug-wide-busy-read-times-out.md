@@ -16,7 +16,9 @@ of CPU time. Without that limit the run had not ended after 44 s. So the count o
 Dropping a candidate cannot cause a wrong answer. But a candidate needs a later sample of every head, and each sample adds two candidates. Under that limit most are dropped before
 the next round can confirm them, and I could not show that a read always keeps one. A limit that retains candidates of every age was not tried, and nothing ran in real time.
 
-**Fix.** Above 384 heads, a read transaction whose second pass fails searches for no cut. It runs again at a snapshot of the present, as a wide listing does. That snapshot stands for an instant only in the keys
-for which it was opened, so a run that reads other keys is repeated with those too. In virtual time, 800 partitions and 20 writers took 0.9 s of real time instead of 29.6 s. It costs up to three PUTs per partition.
+**Third attempt, removed.** Above 384 heads, version 0.5 ran the read again at a snapshot of the present. That was fast, and [answered wrongly](bug-wide-read-is-not-serializable.md).
 
-**Tests.** `TestReadOfHundredsOfBusyPartitionsSeesOneStateAtSnapshot`. An instance whose PUTs are rejected still searches, and `TestCutExaminesNoSampleOfAnotherHead` is an expected failure. It shows only the largest cause, because the timeout itself depends on the machine's speed.
+**Fix.** The sparse search of that entry.
+
+**What is open.** Without write access a reader can store no barrier, so it needs two passes during which at most one head changes. `TestWideReadOfBusyPartitionsNeedsNoWriteAccess`
+is an expected failure with that timeout. It replaces `TestCutExaminesNoSampleOfAnotherHead`, which showed only a cause of the CPU time.

@@ -21,6 +21,8 @@ type barriers struct {
 	reader Reader
 	// useTime, if not 0, is for how long the barriers outlast the search.
 	useTime time.Duration
+	// hasMaxTimeout skips the shorter timeouts, which would expire before many heads have been read.
+	hasMaxTimeout bool
 	// lastingCount counts the searches with a useTime.
 	lastingCount int
 
@@ -38,6 +40,8 @@ type storedBarriers struct {
 	// placed is closed when the barriers are stored or err is set, and due when the next try is.
 	placed, due chan struct{}
 	err         error
+	// views has the revisions that have stored the barriers, once placed is closed.
+	views []*partition.View
 	// release ends the task.
 	release context.CancelFunc
 }
@@ -46,6 +50,9 @@ func (r Reader) newBarriers() barriers { return barriers{reader: r} }
 
 func (b *barriers) getTimeout() time.Duration {
 	store := b.reader.Store
+	if b.hasMaxTimeout {
+		return store.GetDelay(policy.MaxExclusiveDuration)
+	}
 	return min(store.GetDelay(policy.BarrierTimeout)<<min(b.storedCount, 16)+2*b.useTime, store.GetDelay(policy.MaxExclusiveDuration))
 }
 
@@ -77,6 +84,7 @@ func (q *cutSearch) sampleBehindOwnerBarriers(ctx context.Context) (hasOwners bo
 	}
 	starts := b.ownerStarts
 	b.ownerStarts = nil
+	q.proposeInstant()
 	return q.callOwners(ctx, len(starts), func(ctx context.Context, index int) (*partition.View, error) {
 		return q.reader.Partitions.Barriers.ReleaseBarriers(ctx, starts[index], b.id)
 	})
@@ -117,8 +125,10 @@ func (q *cutSearch) placeOwnerBarriers(ctx context.Context) (bool, error) {
 
 // callOwners makes count calls in parallel and adds their views to the evidence. It reports whether all have returned an active head.
 func (q *cutSearch) callOwners(ctx context.Context, count int, callOwner func(ctx context.Context, index int) (*partition.View, error)) (bool, error) {
-	callContext, cancel := context.WithTimeout(ctx, q.reader.Store.GetDelay(policy.MaxExclusiveDuration))
+	// The step's timeout is no deadline, because owners and the backoff would then refuse the whole read for its lack of time.
+	callContext, cancel := context.WithCancel(ctx)
 	defer cancel()
+	defer time.AfterFunc(q.reader.Store.GetDelay(policy.MaxExclusiveDuration), cancel).Stop()
 	views, errs := make([]*partition.View, count), make([]error, count)
 	_ = background.RunParallel(callContext, count, func(ctx context.Context, index int) error {
 		views[index], errs[index] = callOwner(ctx, index)
@@ -129,7 +139,7 @@ func (q *cutSearch) callOwners(ctx context.Context, count int, callOwner func(ct
 	for _, view := range views {
 		q.receiveSample(sample{view, q.reader.Partitions.GetSequence()})
 	}
-	// A release has the priority of a Commit and the deadline of callContext, so it is shed even if its call must not be. That continues with the next step.
+	// A release has the priority of a Commit, so it may be shed even if its call must not be. That continues with the next step.
 	if err := errors.Join(errs...); errors.Is(err, overload.ErrShed) && overload.MayShed(ctx) {
 		return false, overload.ErrShed
 	}
@@ -175,9 +185,9 @@ func (b *barriers) startStoring(ctx context.Context, ranges []keyrange.Range) {
 		defer release()
 		var parts []barrierPart
 		if parts, task.err = r.planBarriers(ctx, keys, timeout); task.err == nil {
-			task.err = background.RunParallel(ctx, len(parts), func(ctx context.Context, index int) error {
-				_, err := r.Partitions.SubmitRequest(ctx, parts[index].view, parts[index].request)
-				return err
+			task.views, task.err = background.MapParallel(ctx, len(parts), func(ctx context.Context, index int) (*partition.View, error) {
+				result, err := r.Partitions.SubmitRequest(ctx, parts[index].view, parts[index].request)
+				return result.View, err
 			})
 		}
 		close(task.placed)
@@ -187,6 +197,20 @@ func (b *barriers) startStoring(ctx context.Context, ranges []keyrange.Range) {
 			r.startRemoving(parts)
 		}
 	})
+}
+
+// receiveBarrierViews waits until the barriers are stored, and adds those revisions to the evidence, which saves a round.
+func (q *cutSearch) receiveBarrierViews(ctx context.Context) {
+	task := q.barriers.stored
+	if background.SleepUnless(ctx, q.barriers.getTimeout(), task.placed) != nil || !background.IsClosed(task.placed) || task.err != nil {
+		return
+	}
+	for _, view := range task.views {
+		if view.IsActive() && !q.hasSample(view) {
+			q.receiveSample(sample{view, q.reader.Partitions.GetSequence()})
+		}
+	}
+	task.views = nil
 }
 
 // barrierPart is the barrier in one head.

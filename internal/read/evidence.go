@@ -20,6 +20,9 @@ import (
 // maxSampleCount bounds the retained samples of one head. They cover three round trips.
 const maxSampleCount = 3 * policy.MaxRunningRoundCount
 
+// A sparse search retains maxSparseSampleCount samples of one head, and proposes maxSparseAnchorCount anchors per round.
+const maxSparseSampleCount, maxSparseAnchorCount = 4, 4
+
 // sample is a revision that was stored before receivedAt, and was current after view.Sequence.
 // Both are points in the instance's sequence, which orders its requests and replies without a clock.
 type sample struct {
@@ -39,6 +42,8 @@ type evidence struct {
 	getSequence func() uint64
 
 	samples []sample
+	// isShared means that a cut has the slice of samples.
+	isShared bool
 	// commits[i] was known to have committed at knownAt[i], which is ascending.
 	commits []tree.TransactionID
 	knownAt []uint64
@@ -50,6 +55,10 @@ type evidence struct {
 	candidates []candidate
 	// failedKeys are the keys in one head for which the last candidate has failed.
 	failedKeys keyrange.Set
+	// isSparse means that the heads are too many to check two instants for each sample. The
+	// candidates are then those of proposeInstant, and anchorCount anchors of changed heads since the last of them.
+	isSparse    bool
+	anchorCount int
 }
 
 // minWideSampleCount is the count of samples from which a check of all ranges is too slow for each candidate and reply.
@@ -73,30 +82,50 @@ func (e *evidence) addStatus(status *head.Status, sequence uint64) {
 
 func (e *evidence) isFinal(id tree.TransactionID) bool { return e.states[id] != head.StatePending }
 
-// addSample records added at sequence. It proposes two instants: one at which that revision was current, and sequence.
+// addSample records added at sequence. Unless e is sparse, it proposes two instants: one at which that revision was current, and sequence.
 func (e *evidence) addSample(added sample, sequence uint64) {
 	view := added.view
-	sentAt, receivedAt, oldestIndex, count := view.Sequence, added.receivedAt, 0, 0
+	sentAt, receivedAt, oldestIndex, count, isKnown := view.Sequence, added.receivedAt, 0, 0, false
 	for index, other := range slices.Backward(e.samples) {
 		if other.view.Keys.Start == view.Keys.Start {
 			oldestIndex, count = index, count+1
 		}
 		if isSameRevision(other.view, view) {
-			sentAt, receivedAt = max(sentAt, other.view.Sequence), min(receivedAt, other.receivedAt)
+			sentAt, receivedAt, isKnown = max(sentAt, other.view.Sequence), min(receivedAt, other.receivedAt), true
 		}
 	}
-	if count >= maxSampleCount {
-		maps.DeleteFunc(e.intents, func(segment partition.Segment, _ []*head.Intent) bool {
-			return segment.View == e.samples[oldestIndex].view
-		})
-		e.samples = slices.Concat(e.samples[:oldestIndex], e.samples[oldestIndex+1:]) // A cut may share the slice.
+	if count >= maxSampleCount || e.isSparse && count >= maxSparseSampleCount {
+		e.removeSample(oldestIndex)
 	}
 	for index := range view.Statuses {
 		e.addStatus(&view.Statuses[index], sequence)
 	}
 	e.samples = append(e.samples, added)
-	e.addCandidate(candidate{view, min(sentAt, receivedAt), receivedAt})
-	e.addCandidate(candidate{nil, sequence, sequence})
+	switch anchor := (candidate{view, min(sentAt, receivedAt), receivedAt}); {
+	case !e.isSparse:
+		e.addCandidate(anchor)
+		e.addCandidate(candidate{nil, sequence, sequence})
+	case count > 0 && !isKnown && e.anchorCount < maxSparseAnchorCount:
+		e.anchorCount++
+		e.addCandidate(anchor)
+	}
+}
+
+func (e *evidence) removeSample(index int) {
+	maps.DeleteFunc(e.intents, func(segment partition.Segment, _ []*head.Intent) bool { return segment.View == e.samples[index].view })
+	if e.isShared {
+		e.samples, e.isShared = slices.Clone(e.samples), false
+	}
+	e.samples = slices.Delete(e.samples, index, index+1)
+}
+
+// proposeInstant precedes the requests for a further sample of every head.
+func (e *evidence) proposeInstant() {
+	if e.isSparse {
+		sequence := e.getSequence()
+		e.addCandidate(candidate{nil, sequence, sequence})
+		e.anchorCount = 0
+	}
 }
 
 func (e *evidence) addCandidate(added candidate) {
@@ -162,6 +191,7 @@ func (e *evidence) selectCut(ctx context.Context, ranges keyrange.Set, minSequen
 // checkCandidate is checkCut for the ranges, before any session has read them.
 func (e *evidence) checkCandidate(ctx context.Context, instant candidate, ranges keyrange.Set) (*cut, error) {
 	c := &cut{anchor: instant.anchor, sequence: instant.upper, samples: e.samples}
+	e.isShared = true
 	segments, found := c.findSegments(ranges)
 	if !found {
 		if count := len(segments); count > 0 {

@@ -26,6 +26,8 @@ import (
 //  3. Overlapping rounds, which bound the time of each commit more narrowly.
 //  4. Stored barriers, beside further rounds.
 //
+// A sparse search has only sequential rounds, and checks its candidates at the end of each.
+//
 // Only the goroutine of the call uses its fields, apart from the channels and queuedSampleCount.
 type cutSearch struct {
 	reader  Reader
@@ -67,6 +69,8 @@ type target struct {
 func (r Reader) newCutSearch(ctx context.Context, first *Session, options Options) *cutSearch {
 	q := &cutSearch{reader: r, options: options, minSequence: first.pins[0].loadedAt, replies: make(chan sampleReply), closed: make(chan struct{})}
 	q.evidence, q.isContended, q.barriers = newEvidence(r.Partitions.Objects, r.Partitions.GetSequence), first.countChangingHeads() > 1, r.newBarriers()
+	q.isSparse = len(first.pinIndex) > r.Settings.MaxDenseCutHeadCount
+	q.barriers.hasMaxTimeout = q.isSparse
 	q.addSession(ctx, first)
 	return q
 }
@@ -163,7 +167,9 @@ func (q *cutSearch) findCut(ctx context.Context) (c *cut, err error) {
 		c, err = q.findCutWithoutPuts(ctx)
 	}
 	for c == nil && err == nil {
-		q.barriers.startStoring(ctx, q.ranges)
+		if q.barriers.startStoring(ctx, q.ranges); q.isSparse {
+			q.receiveBarrierViews(ctx)
+		}
 		c, err = q.runRound(ctx, policy.MaxRunningRoundCount/4)
 	}
 	return c, err
@@ -180,7 +186,7 @@ func (q *cutSearch) findCutWithoutPuts(ctx context.Context) (c *cut, err error) 
 			c, err = q.checkCandidates(ctx)
 		}
 	}
-	for endAt := time.Now().Add(q.reader.Store.GetDelay(policy.RecentCommitAge)); isOpen() && time.Now().Before(endAt); {
+	for endAt := time.Now().Add(q.reader.Store.GetDelay(policy.RecentCommitAge)); isOpen() && !q.isSparse && time.Now().Before(endAt); {
 		c, err = q.runRound(ctx, 1)
 	}
 	return c, err
@@ -198,8 +204,9 @@ func (q *cutSearch) runRound(ctx context.Context, spacing int) (*cut, error) {
 		return nil, err
 	}
 	var due <-chan time.Time
+	q.proposeInstant()
 	freshness := r.Partitions.RequireFresh()
-	if spacing != isSequential && q.runningRoundCount < policy.MaxRunningRoundCount && !r.Overload.IsOverloaded() {
+	if spacing != isSequential && !q.isSparse && q.runningRoundCount < policy.MaxRunningRoundCount && !r.Overload.IsOverloaded() {
 		interval := r.Store.GetDelay(policy.GetSampleInterval(len(targets), spacing))
 		due, freshness = time.After(interval), partition.Freshness{Sequence: q.minSequence, MaxAge: interval * 3 / 4} // The instance's reads share their GETs.
 	}
@@ -207,7 +214,9 @@ func (q *cutSearch) runRound(ctx context.Context, spacing int) (*cut, error) {
 		select {
 		case reply := <-q.replies:
 			if reply.view == nil {
-				if q.runningRoundCount--; reply.err != nil || reply.round == round && due == nil {
+				if q.runningRoundCount--; reply.err == nil && q.isSparse {
+					return q.checkCandidates(ctx)
+				} else if reply.err != nil || reply.round == round && due == nil {
 					return nil, reply.err
 				}
 				continue
@@ -216,7 +225,7 @@ func (q *cutSearch) runRound(ctx context.Context, spacing int) (*cut, error) {
 				q.receiveSample(reply.sample)
 				hasNewSample = true
 			}
-			if isFollowed := q.queuedSampleCount.Add(-1) > 0; !hasNewSample || isFollowed && q.isWide() {
+			if isFollowed := q.queuedSampleCount.Add(-1) > 0; !hasNewSample || q.isSparse || isFollowed && q.isWide() {
 				continue
 			}
 			hasNewSample = false

@@ -55,8 +55,6 @@ type Session struct {
 	// includesRecords means that the session returns idempotency records.
 	includesRecords bool
 	snapshot        *Snapshot
-	// present is set if snapshot stands for the current state.
-	present *presentKeys
 	// minTimestamp is Options.MinTimestamp.
 	minTimestamp uint64
 	// cut, if set, is the instant whose state the session tries to read.
@@ -112,7 +110,7 @@ func (r Reader) NewSession(freshness partition.Freshness, own tree.TransactionID
 }
 
 // IsSnapshot reports whether the application has chosen a timestamp for the session.
-func (s *Session) IsSnapshot() bool { return s.snapshot != nil && s.present == nil }
+func (s *Session) IsSnapshot() bool { return s.snapshot != nil }
 
 // IsUnused reports whether the session has read nothing.
 func (s *Session) IsUnused() bool { return len(s.pins) == 0 }
@@ -125,7 +123,7 @@ func (s *Session) GetFailure() error {
 }
 
 func (s *Session) recordFailure(err error) error {
-	if isCurrent := !s.IsSnapshot() || s.snapshot.isCheckpoint; isCurrent && (errors.Is(err, ErrVersionErased) || s.present != nil && errors.Is(err, errBelowFloor)) {
+	if isCurrent := !s.IsSnapshot() || s.snapshot.isCheckpoint; isCurrent && errors.Is(err, ErrVersionErased) {
 		err = ErrErasedDuringRead
 	}
 	s.mutex.Lock()
@@ -174,9 +172,6 @@ func (s *Session) getPin(ctx context.Context, extent head.Extent) (*pin, error) 
 		if p, err = s.loadSharedPin(ctx, extent, freshness); err != nil {
 			return nil, err
 		}
-	}
-	if s.present != nil {
-		s.checkPresentKeys(extent.Keys.IntersectRange(p.view.Keys))
 	}
 	if _, violated := p.view.FindViolatedFence(s.Fences); violated {
 		return nil, failure.ErrFenced

@@ -78,8 +78,7 @@ func (r Reader) RunTransaction(ctx context.Context, options Options, run func(*S
 		return runErr
 	}
 	var search *cutSearch
-	isWide := len(first.pinIndex) > maxCutHeadCount
-	if !isWide && slices.ContainsFunc(first.pins, (*pin).hasObservedRead) {
+	if slices.ContainsFunc(first.pins, (*pin).hasObservedRead) {
 		search = r.newCutSearch(ctx, first, options) // The second pass replaces the status objects in the cache.
 	}
 	if search == nil || !slices.ContainsFunc(first.pins, (*pin).isBusy) {
@@ -87,11 +86,7 @@ func (r Reader) RunTransaction(ctx context.Context, options Options, run func(*S
 			return cmp.Or(err, runErr)
 		}
 	}
-	if r.Telemetry.CountEvent(telemetry.RetrySecondPass); isWide {
-		if hasRun, err := r.runAtPresent(ctx, first, options, run); hasRun {
-			return err
-		}
-	}
+	r.Telemetry.CountEvent(telemetry.RetrySecondPass)
 	if search == nil {
 		search = r.newCutSearch(ctx, first, options)
 	}

@@ -171,20 +171,23 @@ type Config struct {
 	// StoresBarriersAtOnce makes a read that needs a cut skip the steps before stored barriers. Without owners that saves a fifth of
 	// the requests. It is off because it delays writers more, and the simulation turns it on. See journal/read-barriers.md.
 	StoresBarriersAtOnce bool
+	// MaxDenseCutHeadCount is the most heads for which the search for a cut checks two instants per sample. See journal/bug-wide-read-is-not-serializable.md.
+	MaxDenseCutHeadCount int
 }
 
 // NewConfig returns the defaults.
 func NewConfig() *Config {
 	return &Config{
-		GetWallTime:    time.Now,
-		GetElapsedTime: getElapsedTime,
-		GetRandom:      rand.Uint64,
-		MeasureLag:     background.MeasureSchedulingDelay,
-		GetCPUTime:     background.GetCPUTime,
-		Logger:         slog.Default(),
-		MeterProvider:  otel.GetMeterProvider(),
-		TracerProvider: otel.GetTracerProvider(),
-		MergeFunctions: map[MergeID]MergeFunction{},
+		GetWallTime:          time.Now,
+		GetElapsedTime:       getElapsedTime,
+		GetRandom:            rand.Uint64,
+		MaxDenseCutHeadCount: 64,
+		MeasureLag:           background.MeasureSchedulingDelay,
+		GetCPUTime:           background.GetCPUTime,
+		Logger:               slog.Default(),
+		MeterProvider:        otel.GetMeterProvider(),
+		TracerProvider:       otel.GetTracerProvider(),
+		MergeFunctions:       map[MergeID]MergeFunction{},
 
 		ErasureSweepDelay:  15 * time.Minute,
 		CreateIfMissing:    true,

@@ -18,8 +18,8 @@ var readMutations = []Mutation{
 	{"closure-reads-preview-of-any-age", scenarios, "TestClosureReadsNoRevisionThatOwnerHasNotLatelyConfirmed", []Edit{
 		{"internal/read/session.go", `time.Since(view.RequestedAt) < s.getFreshness().OwnerMaxAge`, `0 < s.getFreshness().OwnerMaxAge`},
 	}},
-	{"wide-read-accepts-keys-outside-its-snapshot", scenarios, "TestReadOfHundredsOfBusyPartitionsSeesOneStateAtSnapshot", []Edit{
-		{"internal/read/wide.go", `len(s.present.missing) == 0 {`, `true {`},
+	{"sparse-search-has-no-anchors", scenarios, "TestWideReadBesideOneBusyPartitionNeedsNoWriteAccess", []Edit{
+		{evidenceFile, `e.anchorCount < maxSparseAnchorCount:`, `false:`},
 	}},
 	{"cursor-includes-unseen-range-deletion", scenarios, "TestCursorExcludesLaterRangeDeletionBelowItsTimestamp", []Edit{
 		{"internal/read/listing.go", `visit(deletion.Transaction, deletion.Timestamp)`, ``},

@@ -47,7 +47,7 @@ func runCommand(t *testing.T, directory, name string, arguments ...string) {
 
 func buildApplication(t *testing.T, root string) string {
 	path := filepath.Join(t.TempDir(), "application")
-	runCommand(t, root, "go", "build", "-trimpath", "-buildvcs=false", "-o", path, applicationPath)
+	runCommand(t, root, "go", "build", "-trimpath", "-buildvcs=false", "-ldflags=-X main.isReleased="+strconv.FormatBool(root != moduleRoot), "-o", path, applicationPath)
 	return path
 }
 

@@ -31,6 +31,9 @@ import (
 // operationTimeout leaves room for a machine that runs other tests.
 const operationTimeout = time.Minute
 
+// isReleased is set to "true" in the builds of earlier releases, which shed a read beside a lagging owner at any deadline.
+var isReleased string
+
 // accounts are in different partitions, and sum to 0.
 var accounts = []string{"a/balance", "b/balance", "c/balance", "d/balance", "e/balance", "f/balance"}
 
@@ -155,7 +158,11 @@ func (r *recorder) runOperations(db *ledger.DB) error {
 	r.updateState(func() {
 		r.CommitCount, r.MaxCommitDuration = r.CommitCount+1, max(r.MaxCommitDuration, time.Since(startedAt))
 	})
-	return errors.Join(<-waited, db.RunReadTransaction(ctx, checkSum))
+	waitErr, readErr := <-waited, db.RunReadTransaction(ctx, checkSum)
+	for isReleased == "true" && readErr != nil && strings.Contains(readErr.Error(), "the database is overloaded") {
+		readErr = db.RunReadTransaction(ctx, checkSum)
+	}
+	return errors.Join(waitErr, readErr)
 }
 
 func checkSum(tx *ledger.ReadTx) error {
