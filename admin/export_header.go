@@ -104,7 +104,7 @@ func recordExport(ctx context.Context, partitions *partition.Manager, timestamp 
 	return partitions.Store.CreateObject(ctx, fmt.Sprintf("%s%020d", partitions.Directory.Names.GetExportPrefix(), timestamp), nil)
 }
 
-// listExports returns the timestamps in [minTimestamp, maxTimestamp] at which the database was exported. A copy
+// listExports returns, in order, the timestamps in [minTimestamp, maxTimestamp] at which the database was exported. A copy
 // of the bucket has the ID of the original, but not the exports that were taken from that afterwards.
 func listExports(ctx context.Context, partitions *partition.Manager, minTimestamp, maxTimestamp uint64) (timestamps []uint64, err error) {
 	err = partitions.Store.VisitObjects(ctx, partitions.Directory.Names.GetExportPrefix(), func(object objectstore.ObjectInfo) {
@@ -112,6 +112,7 @@ func listExports(ctx context.Context, partitions *partition.Manager, minTimestam
 			timestamps = append(timestamps, timestamp)
 		}
 	})
+	slices.Sort(timestamps)
 	return timestamps, err
 }
 

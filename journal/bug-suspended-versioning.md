@@ -20,3 +20,5 @@ Ledger still cannot know of versions if no instance of version 0.4 has written a
 
 In version 0.5 each erasure on S3 calls `GetBucketVersioning`. If versioning is suspended, it lists the object versions under the prefix, once per process, and a refused listing counts as a version.
 Without the permission for the first call, the earlier behaviour remains. `TestErasureFindsVersionsOfSuspendedBucket` uses a mock; this was not run against S3 or MinIO.
+
+Version 0.6 [reports a denied check](bug-denied-versioning-check.md).

@@ -27,10 +27,13 @@ func runWithPrimary(command *cobra.Command, url string, run func(*ledger.DB) err
 	defer cancel()
 	db, err := ledger.OpenDatabase(openContext, store, ledger.WithoutCreate())
 	if err != nil {
-		return fmt.Errorf("open the primary: %w", err)
+		return explainAzureAccount(url, fmt.Errorf("open the primary: %w", err))
 	}
 	defer closeDatabase(command, db)
-	return run(db)
+	if err = run(db); errors.Is(err, ledger.ErrInvalidArgument) && !errors.Is(err, admin.ErrOtherStandbyPromoted) {
+		return explainAzureAccount(url, err)
+	}
+	return err
 }
 
 func newReplicateCommand() *cobra.Command {

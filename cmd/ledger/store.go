@@ -2,6 +2,7 @@ package main
 
 import (
 	"errors"
+	"fmt"
 	"os"
 	"strings"
 
@@ -60,4 +61,13 @@ func openStoreURL(command *cobra.Command, storeURL string) (objectstore.Store, e
 		return nil, usageError{err}
 	}
 	return store, err
+}
+
+// explainAzureAccount adds to err, which concerns the primary at primaryURL, that its account is not part of that URL.
+func explainAzureAccount(primaryURL string, err error) error {
+	if !strings.HasPrefix(primaryURL, azurestore.URLPrefix) || strings.Contains(primaryURL, "?") {
+		return err
+	}
+	return fmt.Errorf("%w (%q was opened in the account of %s; if the standby is in another account, set that variable to the primary's, "+
+		"add ?account=NAME to --store, and set %[3]s_NAME to the standby's)", err, primaryURL, azurestore.ConnectionStringVariable)
 }

@@ -3,10 +3,12 @@ package storeio
 import (
 	"context"
 	"errors"
+	"slices"
 	"strings"
 	"time"
 
 	"github.com/nuvola-fleet/ledger/internal/base/failure"
+	"github.com/nuvola-fleet/ledger/internal/base/storehint"
 	"github.com/nuvola-fleet/ledger/internal/base/telemetry"
 	"github.com/nuvola-fleet/ledger/objectstore"
 )
@@ -31,15 +33,17 @@ func (c *Client) GetObject(ctx context.Context, name string, cachedETag objectst
 	return result.object, result.err
 }
 
-// ListObjects returns every object whose name starts with prefix. It omits hidden files, which Ledger
+// ListObjects returns every object whose name starts with prefix, in order. It omits hidden files, which Ledger
 // never writes: a server on a file system may list the temporary file of a PUT in progress.
 func (c *Client) ListObjects(ctx context.Context, prefix string) (objects []objectstore.ObjectInfo, err error) {
 	err = c.VisitObjects(ctx, prefix, func(object objectstore.ObjectInfo) { objects = append(objects, object) })
+	slices.SortFunc(objects, func(left, right objectstore.ObjectInfo) int { return strings.Compare(left.Name, right.Name) })
 	return objects, err
 }
 
-// VisitObjects is ListObjects in the memory of one page.
+// VisitObjects is ListObjects in the memory of one page, and in any order.
 func (c *Client) VisitObjects(ctx context.Context, prefix string, visit func(objectstore.ObjectInfo)) error {
+	ctx = storehint.AddHint(ctx, storehint.AnyOrder)
 	for token := ""; ; {
 		x, pageToken := c.startExchange(ctx, prefix, c.listLatency.getHedgeDelay(0)), token
 		result := x.repeatUntilReply(ctx, func() {

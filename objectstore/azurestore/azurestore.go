@@ -9,23 +9,24 @@ package azurestore
 import (
 	"bytes"
 	"context"
+	"crypto/fips140"
+	"crypto/md5"
 	"errors"
 	"fmt"
 	"io"
 	"net/http"
+	"slices"
 	"strings"
-	"sync/atomic"
-	"time"
 
 	"github.com/Azure/azure-sdk-for-go/sdk/azcore"
-	"github.com/Azure/azure-sdk-for-go/sdk/azcore/policy"
 	"github.com/Azure/azure-sdk-for-go/sdk/azcore/streaming"
 	"github.com/Azure/azure-sdk-for-go/sdk/storage/azblob/blob"
-	"github.com/Azure/azure-sdk-for-go/sdk/storage/azblob/bloberror"
 	"github.com/Azure/azure-sdk-for-go/sdk/storage/azblob/blockblob"
 	"github.com/Azure/azure-sdk-for-go/sdk/storage/azblob/container"
 
+	"github.com/nuvola-fleet/ledger/internal/base/storehint"
 	"github.com/nuvola-fleet/ledger/objectstore"
+	"github.com/nuvola-fleet/ledger/objectstore/internal/guard"
 )
 
 var errIncompleteResponse = errors.New("response has no ETag, name or size")
@@ -35,9 +36,11 @@ var errIncompleteResponse = errors.New("response has no ETag, name or size")
 type Store struct {
 	objectstore.ClockEstimator
 
-	client      *container.Client
-	keyPrefix   string // Empty, or ends in '/'.
-	isVersioned atomic.Bool
+	client    *container.Client
+	keyPrefix string // Empty, or ends in '/'.
+	versions  *guard.VersionDetector
+	// signingClock is nil for the client of a caller, whose signing time the SDK lets nobody else set.
+	signingClock *guard.SigningClock
 }
 
 var (
@@ -47,7 +50,7 @@ var (
 )
 
 // NewStoreFromClient returns the store under prefix, which may be empty, of the container of client.
-// It sends no request.
+// It sends no request, and accepts no response from the target of a redirect.
 func NewStoreFromClient(client *container.Client, prefix string) (*Store, error) {
 	if prefix = strings.Trim(prefix, "/"); prefix != "" {
 		if err := objectstore.ValidateName(prefix); err != nil {
@@ -55,12 +58,14 @@ func NewStoreFromClient(client *container.Client, prefix string) (*Store, error)
 		}
 		prefix += "/"
 	}
-	return &Store{client: client, keyPrefix: prefix}, nil
+	store := &Store{client: client, keyPrefix: prefix}
+	store.versions = guard.NewVersionDetector(store.listVersionPage)
+	return store, nil
 }
 
-// GetBucketSettings implements objectstore.BucketReporter. No response announces a lifecycle rule or soft delete.
+// GetBucketSettings implements objectstore.BucketReporter. No response announces a lifecycle rule.
 func (s *Store) GetBucketSettings() objectstore.BucketSettings {
-	return objectstore.BucketSettings{IsVersioned: s.isVersioned.Load()}
+	return objectstore.BucketSettings{IsVersioned: s.versions.IsVersioned()}
 }
 
 // GetObject implements objectstore.Store.
@@ -68,21 +73,24 @@ func (s *Store) GetObject(ctx context.Context, name string, cachedETag objectsto
 	if err := objectstore.ValidateName(name); err != nil {
 		return objectstore.Object{}, err
 	}
+	if endedAt, isErasureEnd := storehint.GetHintTime(ctx, storehint.ErasureEnd); isErasureEnd {
+		// No other response shows soft delete, so an earlier listing proves nothing about this erasure.
+		if err := s.versions.ScanVersions(ctx, endedAt); err != nil {
+			return objectstore.Object{}, err
+		}
+	}
 	var conditions blob.ModifiedAccessConditions
 	if cachedETag != objectstore.NoETag {
 		conditions.IfNoneMatch = new(azcore.ETag(cachedETag))
 	}
 	var object objectstore.Object
-	var response *http.Response
-	err := s.sendRequest(ctx, http.MethodGet, name, &response, func(ctx context.Context) error {
+	err := s.sendRequest(ctx, http.MethodGet, name, func(ctx context.Context) error {
 		output, err := s.client.NewBlobClient(s.keyPrefix+name).DownloadStream(ctx,
 			&blob.DownloadStreamOptions{AccessConditions: &blob.AccessConditions{ModifiedAccessConditions: &conditions}})
 		if output.Body != nil {
 			defer output.Body.Close()
 		}
 		switch {
-		case response != nil && response.StatusCode == http.StatusNotModified:
-			return objectstore.ErrNotModified
 		case err != nil:
 			return err
 		case output.ETag == nil:
@@ -108,9 +116,9 @@ func (s *Store) PutObject(ctx context.Context, name string, body []byte, expecte
 		conditions = blob.ModifiedAccessConditions{IfNoneMatch: new(azcore.ETagAny)}
 	}
 	etag := objectstore.NoETag
-	err := s.sendRequest(ctx, http.MethodPut, name, new(*http.Response), func(ctx context.Context) error {
+	err := s.sendRequest(ctx, http.MethodPut, name, func(ctx context.Context) error {
 		output, err := s.client.NewBlockBlobClient(s.keyPrefix+name).Upload(ctx, streaming.NopCloser(bytes.NewReader(body)),
-			&blockblob.UploadOptions{AccessConditions: &blob.AccessConditions{ModifiedAccessConditions: &conditions}})
+			&blockblob.UploadOptions{TransactionalValidation: computeChecksum(body), AccessConditions: &blob.AccessConditions{ModifiedAccessConditions: &conditions}})
 		if err != nil {
 			return err
 		}
@@ -123,17 +131,51 @@ func (s *Store) PutObject(ctx context.Context, name string, body []byte, expecte
 	return etag, err
 }
 
+// computeChecksum prefers MD5, the only checksum that Azurite verifies. FIPS mode forbids it.
+func computeChecksum(body []byte) blob.TransferValidationType {
+	if fips140.Enabled() {
+		return blob.TransferValidationTypeComputeCRC64()
+	}
+	digest := md5.Sum(body)
+	return blob.TransferValidationTypeMD5(digest[:])
+}
+
 // ListObjects implements objectstore.Store.
 func (s *Store) ListObjects(ctx context.Context, prefix, token string) (objectstore.ListPage, error) {
 	if err := objectstore.ValidatePrefix(prefix); err != nil {
 		return objectstore.ListPage{}, err
 	}
-	options := container.ListBlobsFlatOptions{Prefix: new(s.keyPrefix + prefix)}
+	items, nextToken, err := s.listBlobs(ctx, prefix, token, container.ListBlobsInclude{})
+	if err != nil {
+		return objectstore.ListPage{}, err
+	}
+	page := objectstore.ListPage{NextToken: nextToken}
+	for _, item := range items {
+		if item.Name == nil || item.Properties == nil || item.Properties.ETag == nil || item.Properties.ContentLength == nil {
+			return objectstore.ListPage{}, fmt.Errorf("LIST blob %q: %w", s.keyPrefix+prefix, errIncompleteResponse)
+		}
+		// Other tools create blobs whose names are not object names, such as "directory/".
+		if name := strings.TrimPrefix(*item.Name, s.keyPrefix); objectstore.ValidateName(name) == nil {
+			page.Objects = append(page.Objects, objectstore.ObjectInfo{Name: name, ETag: normalizeETag(*item.Properties.ETag), Size: *item.Properties.ContentLength})
+		}
+	}
+	return page, nil
+}
+
+// listVersionPage finds versions, which outlive the account's versioning, and snapshots. With soft delete, each overwrite leaves a deleted snapshot.
+func (s *Store) listVersionPage(ctx context.Context, token string) (guard.VersionPage, error) {
+	items, nextToken, err := s.listBlobs(ctx, "", token, container.ListBlobsInclude{Versions: true, Snapshots: true, Deleted: true})
+	return guard.VersionPage{NextToken: nextToken, HasVersions: slices.ContainsFunc(items, func(item *container.BlobItem) bool {
+		return getValue(item.VersionID) != "" || getValue(item.Snapshot) != "" || getValue(item.Deleted)
+	})}, err
+}
+
+func (s *Store) listBlobs(ctx context.Context, prefix, token string, include container.ListBlobsInclude) (items []*container.BlobItem, nextToken string, err error) {
+	options := container.ListBlobsFlatOptions{Prefix: new(s.keyPrefix + prefix), Include: include}
 	if token != "" {
 		options.Marker = &token
 	}
-	var page objectstore.ListPage
-	err := s.sendRequest(ctx, "LIST", prefix, new(*http.Response), func(ctx context.Context) error {
+	err = s.sendRequest(ctx, "LIST", prefix, func(ctx context.Context) error {
 		output, err := s.client.NewListBlobsFlatPager(&options).NextPage(ctx)
 		if err != nil {
 			return err
@@ -141,62 +183,18 @@ func (s *Store) ListObjects(ctx context.Context, prefix, token string) (objectst
 		if output.Segment == nil {
 			return errIncompleteResponse
 		}
-		for _, item := range output.Segment.BlobItems {
-			if item.Name == nil || item.Properties == nil || item.Properties.ETag == nil || item.Properties.ContentLength == nil {
-				return errIncompleteResponse
-			}
-			page.Objects = append(page.Objects, objectstore.ObjectInfo{
-				Name: strings.TrimPrefix(*item.Name, s.keyPrefix), ETag: normalizeETag(*item.Properties.ETag), Size: *item.Properties.ContentLength,
-			})
-		}
-		if output.NextMarker != nil {
-			page.NextToken = *output.NextMarker
-		}
+		items, nextToken = output.Segment.BlobItems, getValue(output.NextMarker)
 		return nil
 	})
-	if err != nil {
-		return objectstore.ListPage{}, err
-	}
-	return page, nil
+	return items, nextToken, err
 }
 
-// sendRequest calls send with a context that disables retries and assigns the HTTP response to *response.
-func (s *Store) sendRequest(ctx context.Context, operation, name string, response **http.Response, send func(context.Context) error) error {
-	sentAt := time.Now()
-	err := send(policy.WithCaptureResponse(policy.WithRetryOptions(ctx, policy.RetryOptions{MaxRetries: -1}), response))
-	if *response != nil {
-		header := (*response).Header
-		if serverTime, err := http.ParseTime(header.Get("Date")); err == nil {
-			s.RecordReply(sentAt, serverTime, time.Second)
-		}
-		if operation == http.MethodPut && err == nil {
-			s.isVersioned.Store(header.Get("X-Ms-Version-Id") != "")
-		}
+// getValue returns the zero value for an element that a response omits.
+func getValue[Value string | bool](element *Value) (value Value) {
+	if element != nil {
+		value = *element
 	}
-	if err != nil {
-		return fmt.Errorf("%s blob %q: %w", operation, s.keyPrefix+name, translateError(operation, err))
-	}
-	return nil
-}
-
-// translateError maps a response to an error of package objectstore. It omits the request's URL, which can contain a signature.
-func translateError(operation string, err error) error {
-	failure, isResponse := errors.AsType[*azcore.ResponseError](err)
-	if !isResponse {
-		return removeURL(err)
-	}
-	cause, status, code := errors.New("server error"), failure.StatusCode, bloberror.Code(failure.ErrorCode)
-	switch {
-	case operation == http.MethodPut && (code == bloberror.ConditionNotMet || code == bloberror.BlobAlreadyExists || code == bloberror.BlobNotFound):
-		cause = objectstore.ErrPreconditionFailed
-	case operation == http.MethodGet && code == bloberror.BlobNotFound:
-		cause = objectstore.ErrNotFound
-	case status == http.StatusServiceUnavailable || status == http.StatusTooManyRequests:
-		cause = objectstore.ErrThrottled
-	case code != "" && status >= http.StatusBadRequest && status < http.StatusInternalServerError && status != http.StatusRequestTimeout:
-		cause = objectstore.ErrRejected // A response without a code is from a proxy, and proves nothing about a PUT.
-	}
-	return fmt.Errorf("%w: HTTP %d %s", cause, status, code)
+	return value
 }
 
 // normalizeETag returns the quoted form of etag. Listings omit the quotes.

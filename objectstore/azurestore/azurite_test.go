@@ -4,6 +4,12 @@ import (
 	"bufio"
 	"crypto/rand"
 	"encoding/base64"
+	"errors"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
 	"os"
 	"os/exec"
 	"strconv"
@@ -14,12 +20,22 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/nuvola-fleet/ledger"
+	"github.com/nuvola-fleet/ledger/objectstore"
 	"github.com/nuvola-fleet/ledger/objectstore/azurestore"
 	"github.com/nuvola-fleet/ledger/objectstore/conformance"
 )
 
 // openAzuriteStore starts Azurite on loopback and returns a store in a new container.
 func openAzuriteStore(t *testing.T) *azurestore.Store {
+	t.Helper()
+	startAzurite(t)
+	store, err := azurestore.OpenStore("azblob://container/some/prefix")
+	failOnError(t, err)
+	return store
+}
+
+// startAzurite sets the connection string to a new server with one container, and returns the server's URL.
+func startAzurite(t *testing.T) (endpoint string) {
 	t.Helper()
 	executable := os.Getenv("LEDGER_TEST_AZURITE")
 	if executable == "" {
@@ -33,7 +49,6 @@ func openAzuriteStore(t *testing.T) *azurestore.Store {
 	failOnError(t, err)
 	failOnError(t, command.Start())
 	t.Cleanup(func() { _ = command.Wait() })
-	var endpoint string
 	for lines := bufio.NewScanner(output); endpoint == ""; _, endpoint, _ = strings.Cut(lines.Text(), "listens on ") {
 		if !lines.Scan() {
 			t.Fatal("Azurite exited before it printed its endpoint")
@@ -45,9 +60,7 @@ func openAzuriteStore(t *testing.T) *azurestore.Store {
 	_, err = client.Create(t.Context(), nil)
 	failOnError(t, err)
 	t.Setenv(azurestore.ConnectionStringVariable, connectionString)
-	store, err := azurestore.OpenStore("azblob://container/some/prefix")
-	failOnError(t, err)
-	return store
+	return endpoint
 }
 
 func failOnError(t *testing.T, err error) {
@@ -93,5 +106,39 @@ func TestAzuriteLosesNoConcurrentIncrement(t *testing.T) {
 	failOnError(t, err)
 	if expected := strconv.Itoa(instanceCount * incrementCount); string(value) != expected {
 		t.Errorf("counter is %s, expected %s", value, expected)
+	}
+}
+
+func TestAzuriteRefusesDamagedUpload(t *testing.T) {
+	endpoint := startAzurite(t)
+	target, err := url.Parse(endpoint)
+	failOnError(t, err)
+	proxy := httptest.NewServer(&httputil.ReverseProxy{Rewrite: func(request *httputil.ProxyRequest) {
+		if request.SetURL(target); request.In.Method == http.MethodPut {
+			request.Out.Body = io.NopCloser(strings.NewReader("bodx"))
+		}
+	}})
+	defer proxy.Close()
+	t.Setenv(azurestore.ConnectionStringVariable, strings.Replace(os.Getenv(azurestore.ConnectionStringVariable), endpoint, proxy.URL, 1))
+	store, err := azurestore.OpenStore("azblob://container")
+	failOnError(t, err)
+	_, putError := store.PutObject(t.Context(), "object", []byte("body"), objectstore.NoETag)
+	if _, err := store.GetObject(t.Context(), "object", objectstore.NoETag); putError == nil || !errors.Is(err, objectstore.ErrNotFound) {
+		t.Errorf("PUT returned %v and GET %v, expected an error and ErrNotFound", putError, err)
+	}
+}
+
+func TestAzuriteErasureReportsSnapshot(t *testing.T) {
+	ctx, store := t.Context(), openAzuriteStore(t)
+	db, err := ledger.OpenDatabase(ctx, store)
+	failOnError(t, err)
+	defer db.Close(ctx)
+	failOnError(t, db.EraseKey(ctx, "key", ledger.WithJobID("first")))
+	client, err := container.NewClientFromConnectionString(os.Getenv(azurestore.ConnectionStringVariable), "container", nil)
+	failOnError(t, err)
+	_, err = client.NewBlobClient("some/prefix/probe").CreateSnapshot(ctx, nil)
+	failOnError(t, err)
+	if err := db.EraseKey(ctx, "key", ledger.WithJobID("second")); !errors.Is(err, ledger.ErrVersionedBucket) {
+		t.Errorf("err=%v, expected ErrVersionedBucket", err)
 	}
 }

@@ -5,14 +5,13 @@ import (
 	"sync/atomic"
 
 	"github.com/nuvola-fleet/ledger/objectstore"
+	"github.com/nuvola-fleet/ledger/objectstore/internal/guard"
 )
 
 // observedSettings accumulates objectstore.BucketSettings from response headers.
 type observedSettings struct {
-	expiration  atomic.Pointer[string]
-	isVersioned atomic.Bool
-	// lastVersionPage is the progress of checkSuspendedVersioning.
-	lastVersionPage atomic.Pointer[versionPage]
+	expiration atomic.Pointer[string]
+	versions   *guard.VersionDetector
 }
 
 // isVersionID is false for an object that was written without versioning.
@@ -24,13 +23,13 @@ func (o *observedSettings) recordHeader(header http.Header) {
 		o.expiration.Store(new(expiration))
 	}
 	if isVersionID(header.Get("X-Amz-Version-Id")) {
-		o.isVersioned.Store(true)
+		o.versions.RecordVersion()
 	}
 }
 
 // GetBucketSettings implements objectstore.BucketReporter.
 func (s *Store) GetBucketSettings() objectstore.BucketSettings {
-	settings := objectstore.BucketSettings{IsVersioned: s.settings.isVersioned.Load()}
+	settings := objectstore.BucketSettings{IsVersioned: s.settings.versions.IsVersioned()}
 	if expiration := s.settings.expiration.Load(); expiration != nil {
 		settings.Expiration = *expiration
 	}

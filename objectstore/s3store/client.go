@@ -26,6 +26,7 @@ import (
 	smithyhttp "github.com/aws/smithy-go/transport/http"
 
 	"github.com/nuvola-fleet/ledger/objectstore"
+	"github.com/nuvola-fleet/ledger/objectstore/internal/guard"
 )
 
 const (
@@ -60,8 +61,7 @@ type bucketClient struct {
 // serverClock is what the clients of a Store know of their servers' time.
 type serverClock struct {
 	estimator objectstore.ClockEstimator
-	// signingOffset is added to the local time in signatures, in nanoseconds.
-	signingOffset atomic.Int64
+	signing   guard.SigningClock
 }
 
 // request is an S3 request, independent of the server that receives it.
@@ -76,7 +76,7 @@ type request struct {
 
 // newBucketClient evaluates the SDK's endpoint rules once. Their result does not
 // depend on the key.
-func newBucketClient(ctx context.Context, options s3.Options, bucket string, clock *serverClock) (*bucketClient, error) {
+func newBucketClient(ctx context.Context, options s3.Options, bucket string, putHeader http.Header, clock *serverClock) (*bucketClient, error) {
 	resolved, err := options.EndpointResolverV2.ResolveEndpoint(ctx, s3.EndpointParameters{
 		Bucket: &bucket, Region: &options.Region, Endpoint: options.BaseEndpoint,
 		ForcePathStyle: &options.UsePathStyle, Accelerate: &options.UseAccelerate,
@@ -88,7 +88,7 @@ func newBucketClient(ctx context.Context, options s3.Options, bucket string, clo
 	}
 	client := &bucketClient{
 		httpClient: options.HTTPClient, credentials: options.Credentials, signer: options.HTTPSignerV4,
-		bucketURL: resolved.URI, signingName: "s3", signingRegion: options.Region, clock: clock,
+		bucketURL: resolved.URI, signingName: "s3", signingRegion: options.Region, putHeader: putHeader, clock: clock,
 		// Without Accept-Encoding, net/http requests gzip and decompresses the body.
 		header: http.Header{"Accept-Encoding": {"identity"}, "User-Agent": {"ledger"}},
 	}
@@ -142,7 +142,7 @@ func (c *bucketClient) exchangeMessages(httpRequest *http.Request) (response, er
 		return response{}, err
 	}
 	defer httpResponse.Body.Close()
-	if err := checkRedirect(httpResponse); err != nil {
+	if err := guard.CheckRedirect(httpResponse); err != nil {
 		return response{}, err
 	}
 	serverTime, err := http.ParseTime(httpResponse.Header.Get("Date"))
@@ -157,7 +157,7 @@ func (c *bucketClient) exchangeMessages(httpRequest *http.Request) (response, er
 	if output.statusCode >= http.StatusMultipleChoices || httpRequest.Method == http.MethodPut && bytes.Contains(output.body, []byte("<Error>")) {
 		err = newResponseError(output, serverTime)
 	} else if err == nil {
-		err = checkSuccess(httpRequest.Method, output)
+		err = guard.CheckSuccess(httpRequest.Method, output.statusCode, output.header, output.body)
 	}
 	return output, err
 }

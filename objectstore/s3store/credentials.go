@@ -60,6 +60,8 @@ func invalidateCredentials(ctx context.Context, provider aws.CredentialsProvider
 	switch provider := provider.(type) {
 	case *aws.CredentialsCache:
 		provider.Invalidate()
+	case *sessionProvider:
+		provider.discardSession()
 	case *defaultChain:
 		invalidateCredentials(ctx, provider.configuration.Load().Credentials)
 		provider.reloadChain(ctx)

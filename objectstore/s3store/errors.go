@@ -1,31 +1,35 @@
 package s3store
 
 import (
-	"crypto/tls"
 	"encoding/xml"
 	"errors"
 	"fmt"
-	"net"
 	"net/http"
 	"time"
 
-	"github.com/nuvola-fleet/ledger/internal/base/httptransport"
 	"github.com/nuvola-fleet/ledger/objectstore"
+	"github.com/nuvola-fleet/ledger/objectstore/internal/guard"
 )
 
 type operation string
 
 const (
-	operationGet  operation = "GET"
-	operationPut  operation = "PUT"
-	operationList operation = "LIST"
+	operationGet           operation = "GET"
+	operationPut           operation = "PUT"
+	operationList          operation = "LIST"
+	operationCreateSession operation = "CreateSession"
+	operationGetVersioning operation = "GetBucketVersioning"
+	operationListVersions  operation = "ListObjectVersions"
 )
 
 // requiredPermissions holds the IAM actions that each operation needs.
 var requiredPermissions = map[operation]string{
-	operationGet:  "s3:GetObject, and s3:ListBucket to report a missing object",
-	operationPut:  "s3:PutObject, and s3:GetObject to evaluate If-Match; a bucket policy may also require the encryption setting",
-	operationList: "s3:ListBucket",
+	operationGet:           "s3:GetObject, and s3:ListBucket to report a missing object",
+	operationPut:           "s3:PutObject, and s3:GetObject to evaluate If-Match; a bucket policy may also require the encryption setting",
+	operationList:          "s3:ListBucket",
+	operationCreateSession: "s3express:CreateSession; a bucket policy may also require the encryption setting",
+	operationGetVersioning: "s3:GetBucketVersioning",
+	operationListVersions:  "s3:GetBucketVersioning, and s3:ListBucketVersions if the bucket has had versioning",
 }
 
 // responseError is a response that reports a failure.
@@ -53,21 +57,21 @@ func (e *responseError) Error() string {
 	return fmt.Sprintf("HTTP status %d, code %q, message %q, request ID %q", e.statusCode, e.Code, e.Message, e.RequestID)
 }
 
-// isEndpointInvalid reports whether err ended a request before its transmission, for a reason that a retry does not change.
-func isEndpointInvalid(err error) bool {
-	_, isUntrusted := errors.AsType[*tls.CertificateVerificationError](err)
-	_, isNotTLS := errors.AsType[tls.RecordHeaderError](err)
-	lookup, isLookup := errors.AsType[*net.DNSError](err)
-	return isUntrusted || isNotTLS && httptransport.IsDialError(err) || isLookup && lookup.IsNotFound
+// translateError is classifyError with the name of the object.
+func (s *Store) translateError(operation operation, key string, err error) error {
+	if err = classifyError(operation, err); errors.Is(err, objectstore.ErrNotModified) {
+		return err
+	}
+	return fmt.Errorf("%s s3://%s/%s: %w", operation, s.bucket, key, err)
 }
 
-// translateError wraps err in the objectstore error that it proves.
-func (s *Store) translateError(operation operation, key string, err error) error {
+// classifyError wraps err in the objectstore error that it proves.
+func classifyError(operation operation, err error) error {
 	var statusCode int
 	var errorCode, bucketRegion string
 	if failure, matches := errors.AsType[*responseError](err); matches {
 		statusCode, errorCode, bucketRegion = failure.statusCode, failure.Code, failure.bucketRegion
-	} else if isEndpointInvalid(err) {
+	} else if guard.IsEndpointInvalid(err) {
 		err = fmt.Errorf("%w (check the endpoint, and set AWS_CA_BUNDLE for a private certificate authority): %w", objectstore.ErrRejected, err)
 	}
 	if statusCode == http.StatusNotModified && operation == operationGet {
@@ -82,7 +86,7 @@ func (s *Store) translateError(operation operation, key string, err error) error
 	default:
 		err = kind // A normal outcome, to which the server's message adds nothing.
 	}
-	return fmt.Errorf("%s s3://%s/%s: %w", operation, s.bucket, key, err)
+	return err
 }
 
 // classifyResponse returns the objectstore error for an S3 error response, or

@@ -21,6 +21,7 @@ import (
 
 	"github.com/nuvola-fleet/ledger/internal/base/httptransport"
 	"github.com/nuvola-fleet/ledger/objectstore"
+	"github.com/nuvola-fleet/ledger/objectstore/internal/guard"
 )
 
 const defaultRegion = "us-east-1"
@@ -93,10 +94,9 @@ func OpenStore(ctx context.Context, options Options) (*Store, error) {
 		}
 		transport := httptransport.NewTransport(settings, httptransport.ComputeConnectionLimit(len(store.clients)))
 		clientOptions.HTTPClient = smithyhttp.ClientDoFunc(transport.RoundTrip)
-		if store.clients[index], err = newBucketClient(ctx, clientOptions, options.Bucket, &store.clock); err != nil {
+		if store.clients[index], err = newBucketClient(ctx, clientOptions, options.Bucket, putHeader, &store.clock); err != nil {
 			return nil, err
 		}
-		store.clients[index].putHeader = putHeader
 	}
 	return store, nil
 }
@@ -119,7 +119,7 @@ func NewStoreFromClient(client *s3.Client, bucket, prefix string) (*Store, error
 			"use HTTPSignerV4, HTTPClient or EndpointResolverV2", ErrInvalidOptions)
 	}
 	options.HTTPClient = disableRedirects(options.HTTPClient)
-	endpointClient, err := newBucketClient(context.Background(), options, bucket, &store.clock)
+	endpointClient, err := newBucketClient(context.Background(), options, bucket, nil, &store.clock)
 	if err != nil {
 		return nil, err
 	}
@@ -140,14 +140,17 @@ func newStore(bucket, prefix string) (*Store, error) {
 	if !bucketPattern.MatchString(bucket) {
 		return nil, fmt.Errorf("%w: bucket %q is not a bucket name", ErrInvalidOptions, bucket)
 	}
+	store := &Store{bucket: bucket}
+	store.settings.versions = guard.NewVersionDetector(store.listVersionPage)
 	if prefix = strings.Trim(prefix, "/"); prefix == "" {
-		return &Store{bucket: bucket}, nil
+		return store, nil
 	}
 	if objectstore.ValidateName(prefix) != nil {
 		return nil, fmt.Errorf("%w: prefix %q must consist of ASCII letters, digits, '-', '_' and '.', in segments separated by one '/'",
 			ErrInvalidOptions, prefix)
 	}
-	return &Store{bucket: bucket, keyPrefix: prefix + "/"}, nil
+	store.keyPrefix = prefix + "/"
+	return store, nil
 }
 
 func newEncryptionHeader(options Options) (http.Header, error) {

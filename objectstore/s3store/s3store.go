@@ -48,7 +48,7 @@ func (s *Store) GetObject(ctx context.Context, name string, cachedETag objectsto
 		return objectstore.Object{}, err
 	}
 	if storehint.HasHint(ctx, storehint.ErasureEnd) && !s.isDirectoryBucket() { // A directory bucket has no versioning.
-		if err := s.checkSuspendedVersioning(ctx); err != nil {
+		if err := s.checkVersioning(ctx); err != nil {
 			return objectstore.Object{}, err
 		}
 	}
@@ -96,7 +96,7 @@ func (s *Store) ListObjects(ctx context.Context, prefix, token string) (objectst
 		return objectstore.ListPage{}, err
 	}
 	if s.isDirectoryBucket() {
-		return s.listDirectoryBucket(ctx, prefix)
+		return s.listDirectoryBucket(ctx, prefix, token)
 	}
 	return s.listPage(ctx, prefix, token)
 }

@@ -59,7 +59,7 @@ func sendOperation(t *testing.T, store *Store, operation operation) (err error) 
 		_, err = store.GetObject(t.Context(), "object", `"cached"`)
 	case operationPut:
 		_, err = store.PutObject(t.Context(), "object", []byte("body"), `"expected"`)
-	case operationList:
+	default:
 		_, err = store.ListObjects(t.Context(), "", "")
 	}
 	return err

@@ -14,9 +14,6 @@ import (
 	"github.com/nuvola-fleet/ledger/objectstore"
 )
 
-// maxClockSkew is the largest clock offset that every server accepts.
-const maxClockSkew = 4 * time.Minute
-
 // outdatedCredentialsCodes are the errors for credentials that have expired, or that a rotation has revoked.
 var outdatedCredentialsCodes = []string{"ExpiredToken", "TokenRefreshRequired", "InvalidToken", "InvalidAccessKeyId", "SignatureDoesNotMatch"}
 
@@ -32,7 +29,7 @@ func (c *bucketClient) signRequest(httpRequest *http.Request) (signingInput, err
 	}
 	ctx := httpRequest.Context()
 	credentials, err := c.credentials.Retrieve(ctx)
-	if errors.Is(err, objectstore.ErrRejected) {
+	if errors.Is(err, objectstore.ErrRejected) || errors.Is(err, objectstore.ErrThrottled) {
 		return signingInput{}, err
 	}
 	if isRetrievalRefused(err) {
@@ -42,7 +39,7 @@ func (c *bucketClient) signRequest(httpRequest *http.Request) (signingInput, err
 		// The error is text only: a dial failure in it is not one of this endpoint.
 		return signingInput{}, errors.Join(fmt.Errorf("retrieve credentials: %s", err.Error()), ctx.Err())
 	}
-	signingTime := time.Now().Add(time.Duration(c.clock.signingOffset.Load()))
+	signingTime := c.clock.signing.GetTime()
 	signingCredentials := credentials
 	if c.usesSessions {
 		httpRequest.Header[sessionTokenHeader], signingCredentials.SessionToken = []string{credentials.SessionToken}, ""
@@ -63,11 +60,7 @@ func (c *bucketClient) renewSigningInput(ctx context.Context, used signingInput,
 	if c.credentials == nil || failure.statusCode != http.StatusForbidden && failure.statusCode != http.StatusBadRequest {
 		return false
 	}
-	// Servers differ in the error code that they send for a skewed clock.
-	hasClockSkew := !failure.serverTime.IsZero() && failure.serverTime.Sub(used.signingTime).Abs() > maxClockSkew
-	if hasClockSkew {
-		c.clock.signingOffset.Store(int64(time.Until(failure.serverTime)))
-	}
+	hasClockSkew := c.clock.signing.CorrectSkew(used.signingTime, failure.serverTime)
 	isExpired := slices.Contains(outdatedCredentialsCodes, failure.Code)
 	return isExpired && c.refreshCredentials(ctx, used.credentials) || hasClockSkew
 }

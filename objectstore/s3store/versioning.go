@@ -4,54 +4,74 @@ import (
 	"context"
 	"encoding/xml"
 	"errors"
+	"maps"
+	"net/http"
 	"net/url"
 	"slices"
+	"time"
 
 	"github.com/nuvola-fleet/ledger/objectstore"
+	"github.com/nuvola-fleet/ledger/objectstore/internal/guard"
 )
 
-// versionPage is a ListObjectVersions response.
-type versionPage struct {
-	IsTruncated     bool
-	KeyMarker       string   `xml:"NextKeyMarker"`
-	VersionIDMarker string   `xml:"NextVersionIdMarker"`
-	VersionIDs      []string `xml:"Version>VersionId"`
+// checkVersioning finds out whether the prefix may have object versions, which no other response shows once versioning is suspended.
+// It lists them once per Store, because an instance that writes a later version sees its ID.
+func (s *Store) checkVersioning(ctx context.Context) error {
+	var versioning struct{ Status string }
+	switch err := s.getBucketDocument(ctx, operationGetVersioning, url.Values{"versioning": {""}}, &versioning); {
+	case isOperationUnsupported(err), err == nil && versioning.Status == "":
+		return nil
+	case err != nil && !errors.Is(err, objectstore.ErrRejected):
+		return err
+	case versioning.Status == "Enabled":
+		s.settings.versions.RecordVersion()
+		return nil
+	default:
+		return s.settings.versions.ScanVersions(ctx, time.Time{})
+	}
 }
 
-// checkSuspendedVersioning sets isVersioned if versioning is suspended and the prefix may still have object versions,
-// which no other response shows. It lists them once per Store, and a call that follows a timeout continues the listing.
-func (s *Store) checkSuspendedVersioning(ctx context.Context) error {
-	var versioning struct{ Status string }
-	err := s.getBucketDocument(ctx, url.Values{"versioning": {""}}, &versioning)
-	if errors.Is(err, objectstore.ErrRejected) { // The server has no versioning, or the credentials lack s3:GetBucketVersioning.
-		return nil
+// isOperationUnsupported reports whether the server lacks an operation. A refusal of the credentials does not show that.
+func isOperationUnsupported(err error) bool {
+	refusal, isResponse := errors.AsType[*responseError](err)
+	return isResponse && errors.Is(err, objectstore.ErrRejected) && !slices.Contains(outdatedCredentialsCodes, refusal.Code) && slices.Contains(
+		[]int{http.StatusBadRequest, http.StatusNotFound, http.StatusMethodNotAllowed, http.StatusNotImplemented}, refusal.statusCode)
+}
+
+// listVersionPage sends ListObjectVersions. A token is the query that continues the listing.
+func (s *Store) listVersionPage(ctx context.Context, token string) (guard.VersionPage, error) {
+	query, err := url.ParseQuery(token)
+	if err != nil {
+		return guard.VersionPage{}, err
 	}
-	for err == nil && versioning.Status == "Suspended" && !s.settings.isVersioned.Load() {
-		query, last, next := url.Values{"versions": {""}, "prefix": {s.keyPrefix}}, s.settings.lastVersionPage.Load(), &versionPage{}
-		if last != nil && !last.IsTruncated {
-			return nil
-		} else if last != nil {
-			query["key-marker"], query["version-id-marker"] = []string{last.KeyMarker}, []string{last.VersionIDMarker}
-		}
-		switch err = s.getBucketDocument(ctx, query, next); {
-		case errors.Is(err, objectstore.ErrRejected) || slices.ContainsFunc(next.VersionIDs, isVersionID):
-			s.settings.isVersioned.Store(true)
-			return nil
-		case err == nil:
-			s.settings.lastVersionPage.CompareAndSwap(last, next)
-		}
+	maps.Copy(query, url.Values{"versions": {""}, "prefix": {s.keyPrefix}})
+	var document struct {
+		IsTruncated         *bool
+		NextKeyMarker       string
+		NextVersionIDMarker string   `xml:"NextVersionIdMarker"`
+		VersionIDs          []string `xml:"Version>VersionId"`
 	}
-	return err
+	if err := s.getBucketDocument(ctx, operationListVersions, query, &document); err != nil {
+		return guard.VersionPage{}, err
+	}
+	if document.IsTruncated == nil {
+		return guard.VersionPage{}, s.translateError(operationListVersions, s.keyPrefix, errors.New("response has no IsTruncated"))
+	}
+	page := guard.VersionPage{HasVersions: slices.ContainsFunc(document.VersionIDs, isVersionID)}
+	if *document.IsTruncated {
+		page.NextToken = url.Values{"key-marker": {document.NextKeyMarker}, "version-id-marker": {document.NextVersionIDMarker}}.Encode()
+	}
+	return page, nil
 }
 
 // getBucketDocument decodes the response to a GET of the bucket with query into document.
-func (s *Store) getBucketDocument(ctx context.Context, query url.Values, document any) error {
-	output, err := s.sendRequest(ctx, &request{operation: operationList, query: query})
+func (s *Store) getBucketDocument(ctx context.Context, operation operation, query url.Values, document any) error {
+	output, err := s.sendRequest(ctx, &request{operation: operation, query: query})
 	if err == nil {
 		err = xml.Unmarshal(output.body, document)
 	}
 	if err != nil {
-		return s.translateError(operationList, s.keyPrefix, err)
+		return s.translateError(operation, s.keyPrefix, err)
 	}
 	return nil
 }

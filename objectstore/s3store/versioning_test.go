@@ -1,30 +1,39 @@
 package s3store
 
 import (
+	"errors"
 	"fmt"
 	"net/http"
+	"strings"
 	"testing"
 
+	"github.com/nuvola-fleet/ledger/internal/base/failure"
 	"github.com/nuvola-fleet/ledger/internal/base/storehint"
 	"github.com/nuvola-fleet/ledger/objectstore"
 )
 
 func TestErasureFindsVersionsOfSuspendedBucket(t *testing.T) {
-	const denied = "denied"
+	const denied, unsupported = "denied", "unsupported"
 	for _, test := range []struct {
-		status, lastVersionID string
-		isVersioned           bool
+		status, lastVersionID  string
+		isVersioned, isUnknown bool
 	}{
-		{"Suspended", "3HL4kqtJ", true},
-		{"Suspended", denied, true},
-		{"Suspended", "null", false},
-		{"", "3HL4kqtJ", false},
-		{denied, "3HL4kqtJ", false},
+		{"Enabled", "null", true, false},
+		{"Suspended", "3HL4kqtJ", true, false},
+		{"Suspended", denied, false, true},
+		{"Suspended", "null", false, false},
+		{"", "3HL4kqtJ", false, false},
+		{denied, "3HL4kqtJ", true, false},
+		{denied, "null", false, false},
+		{denied, denied, false, true},
+		{unsupported, denied, false, false},
 	} {
 		server := startMockServer(t, func(writer http.ResponseWriter, request *http.Request) {
 			switch query := request.URL.Query(); {
 			case query.Has("versioning") && test.status == denied, query.Has("versions") && test.lastVersionID == denied:
 				writer.WriteHeader(http.StatusForbidden)
+			case query.Has("versioning") && test.status == unsupported:
+				writeError(writer, http.StatusNotImplemented, "NotImplemented")
 			case query.Has("versioning"):
 				fmt.Fprintf(writer, "<VersioningConfiguration><Status>%s</Status></VersioningConfiguration>", test.status)
 			case query.Get("key-marker") == "a" && query.Get("version-id-marker") == "null":
@@ -38,7 +47,8 @@ func TestErasureFindsVersionsOfSuspendedBucket(t *testing.T) {
 		})
 		store := openTestStore(t, server.URL)
 		_, err := store.GetObject(storehint.AddHint(t.Context(), storehint.ErasureEnd), "name", objectstore.NoETag)
-		if settings := store.GetBucketSettings(); err != nil || settings.IsVersioned != test.isVersioned {
+		isUnknown := errors.Is(err, failure.ErrVersionedBucket) && strings.Contains(err.Error(), "s3:GetBucketVersioning")
+		if settings := store.GetBucketSettings(); isUnknown != test.isUnknown || err != nil && !isUnknown || settings.IsVersioned != test.isVersioned {
 			t.Errorf("test=%+v: IsVersioned=%t err=%v", test, settings.IsVersioned, err)
 		}
 	}
