@@ -2,6 +2,7 @@ package mesh
 
 import (
 	"context"
+	"sync/atomic"
 	"time"
 
 	"github.com/nuvola-fleet/ledger/internal/base/background"
@@ -24,6 +25,8 @@ type fitnessMonitor struct {
 	cpu  cpuMonitor
 	// Tests replace getCPUTime.
 	getCPUTime func() time.Duration
+	// probeRefusedUntil is the uptime up to which the last refusal of a probe answers the peers' requests for one.
+	probeRefusedUntil atomic.Int64
 
 	// Only monitorFitness uses the other fields.
 	storeBackoff placement.Backoff
@@ -32,6 +35,8 @@ type fitnessMonitor struct {
 	// of the last two, as the few peers of one comparison may have shared the fault.
 	lastPeerDelay, peerDelay time.Duration
 	comparedAt, probedAt     time.Time
+	// refusalSharedAt is the time of the last probeResult with isRefusalShared.
+	refusalSharedAt time.Time
 	// hasStoreFault is the result of the last probe. isResigned also covers the backoff after it.
 	hasStoreFault, isResigned bool
 }
@@ -60,7 +65,7 @@ func (f *fitnessMonitor) checkStore(ctx context.Context) {
 	if time.Since(f.comparedAt) > policy.FaultMemory {
 		f.lastPeerDelay, f.peerDelay = 0, 0
 	}
-	comparesLatency := !f.hasStoreFault && f.storeLatency.NeedsProbe(f.getUsualStoreDelay(), f.getLag(), time.Now())
+	comparesLatency := !f.hasStoreFault && time.Since(f.refusalSharedAt) >= policy.MinProbeInterval && f.storeLatency.NeedsProbe(f.getUsualStoreDelay(), f.getLag(), time.Now())
 	if comparesLatency || time.Since(f.probedAt) >= policy.MinProbeInterval && (f.hasStoreFault || f.getStoreDelay() > placement.GetMaxStoreDelay(f.peerDelay, f.getLag())) {
 		askDelay := placement.GetMaxStoreDelay(0, f.getLag()) / 2
 		if comparesLatency {
@@ -72,6 +77,9 @@ func (f *fitnessMonitor) checkStore(ctx context.Context) {
 		}
 		if f.probedAt = time.Now(); result.hasPeerDelay {
 			f.peerDelay, f.lastPeerDelay, f.comparedAt = min(f.lastPeerDelay, result.peerDelay), result.peerDelay, f.probedAt
+		}
+		if result.isRefusalShared {
+			f.refusalSharedAt = f.probedAt
 		}
 		f.hasStoreFault = !result.isTimely && (f.hasStoreFault || result.hasPeerDelay)
 	}

@@ -51,6 +51,8 @@ type testInstance struct {
 	discardsPuts atomic.Bool
 	// storeDelay is added to each store request.
 	schedulingDelay, storeDelay, cpuPercentage atomic.Int64
+	// refusedPercentage of the store requests get objectstore.ErrThrottled.
+	refusedPercentage atomic.Int64
 }
 
 func runFleet(t *testing.T, instanceCount int, test func(*testing.T, *testFleet)) {
@@ -152,6 +154,9 @@ func sendDelayed[T any](ctx context.Context, i *testInstance, counter *atomic.In
 	}
 	if counter.Add(1); i.isRevoked.Load() {
 		return result, objectstore.ErrRejected
+	}
+	if rand.Int64N(100) < i.refusedPercentage.Load() {
+		return result, objectstore.ErrThrottled
 	}
 	result, err = send()
 	return result, cmp.Or(background.SleepFor(ctx, halfLatency), err)

@@ -2,6 +2,8 @@ package mesh
 
 import (
 	"context"
+	"errors"
+	"sync/atomic"
 	"time"
 
 	"github.com/nuvola-fleet/ledger/internal/base/background"
@@ -9,13 +11,22 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/format/codec"
 	"github.com/nuvola-fleet/ledger/internal/placement"
 	"github.com/nuvola-fleet/ledger/internal/policy"
+	"github.com/nuvola-fleet/ledger/internal/storeio"
+	"github.com/nuvola-fleet/ledger/objectstore"
 )
 
 // A probe is a conditional PUT of one small object. An instance and its peers probe the same object at the same time,
 // so a difference lies in their connections, and not in the size of a head or in the storage node that holds it.
 
-// probeCopyCount concurrent PUTs keep one lost request from failing a probe.
-const probeCopyCount = 2
+// A store at its request limit refuses at random, so one comparison cannot tell an unlucky member from a faulty one. A refusal
+// counts against a member only if none of its peers meets any, and no probe is repeated until it succeeds.
+
+const (
+	// probeCopyCount concurrent PUTs keep one lost request from failing a probe.
+	probeCopyCount = 2
+	// maxProbeTryCount bounds the tries of an instance's own probe that the store refuses. A probe for a peer has one.
+	maxProbeTryCount = 5
+)
 
 type probeResult struct {
 	// isTimely means that this instance's probe has succeeded, and not much later than those of its peers.
@@ -25,20 +36,33 @@ type probeResult struct {
 	peerDelay    time.Duration
 	// ownDelay is the duration of this instance's probe, or of the wait for it.
 	ownDelay time.Duration
+	// isRefusalShared means that the store refuses the requests of this instance and of a peer. It excludes hasPeerDelay.
+	isRefusalShared bool
 }
 
 // compareProbes asks the peers unless this instance's own probe succeeds within askDelay.
 func (f *fitnessMonitor) compareProbes(ctx context.Context, askDelay time.Duration) (result probeResult) {
 	ctx, cancel := context.WithTimeout(ctx, f.getReplyTimeout())
 	defer cancel()
-	f.Telemetry.CountEvent(telemetry.PeerProbed)
 	slot, _ := f.view.Load().findMember(f.self.ID)
+	if !f.hasStoreFault && f.Overload.IsStoreRefusing() && f.hasRefusedPeer(ctx, uint64(slot)) {
+		return probeResult{isRefusalShared: true}
+	}
+	f.Telemetry.CountEvent(telemetry.PeerProbed)
 	startedAt, succeeded := time.Now(), make(chan struct{})
 	var succeededAt time.Time
+	var wasRefused atomic.Bool
 	f.Tasks.StartGoroutine(func(context.Context) {
-		if f.probeStore(ctx, uint64(slot)) == nil {
-			succeededAt = time.Now()
-			close(succeeded)
+		for range maxProbeTryCount {
+			err := f.probeStore(ctx, uint64(slot))
+			if err == nil {
+				succeededAt = time.Now()
+				close(succeeded)
+			}
+			if !errors.Is(err, objectstore.ErrThrottled) {
+				return
+			}
+			wasRefused.Store(true)
 		}
 	})
 	_ = background.SleepUnless(ctx, askDelay, succeeded) // The probes end with ctx.
@@ -54,44 +78,87 @@ func (f *fitnessMonitor) compareProbes(ctx context.Context, askDelay time.Durati
 	if result.ownDelay = time.Since(startedAt); result.isTimely {
 		result.ownDelay = succeededAt.Sub(startedAt)
 	}
+	if wasRefused.Load() && f.hasRefusedPeer(ctx, uint64(slot)) {
+		result.hasPeerDelay, result.isRefusalShared = false, true
+	}
 	return result
+}
+
+// hasRefusedPeer reports whether the store refuses the requests of any of a few random peers.
+func (f *fitnessMonitor) hasRefusedPeer(ctx context.Context, slot uint64) bool {
+	ids := f.selectRandomPeers(policy.ProbedPeerCount)
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	return f.waitForSuccesses(len(ids), 1, func(index int) error {
+		if err := f.requestProbe(ctx, ids[index], slot); !errors.Is(err, RemoteError(errStoreRefusing.Error())) {
+			return ErrUnavailable
+		}
+		return nil
+	}) == nil
+}
+
+func (f *fitnessMonitor) selectRandomPeers(count int) (ids []MemberID) {
+	for id := range f.iterateRandomPeers() {
+		if ids = append(ids, id); len(ids) == count {
+			break
+		}
+	}
+	return ids
+}
+
+func (f *fitnessMonitor) requestProbe(ctx context.Context, id MemberID, slot uint64) error {
+	var e codec.Encoder
+	e.PutUint(slot)
+	_, err := f.caller.callControl(ctx, id, controlProbeStore, e.Bytes)
+	return err
 }
 
 // requestProbes returns when the probes of most of a few random peers have succeeded. If the store
 // answers no request of this instance, those may share its outage, so it then asks further peers too.
 func (f *fitnessMonitor) requestProbes(ctx context.Context, slot uint64) error {
-	var ids []MemberID
-	for id := range f.iterateRandomPeers() {
-		if len(ids) < maxFanOut {
-			ids = append(ids, id)
-		}
-	}
+	ids := f.selectRandomPeers(maxFanOut)
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	var e codec.Encoder
-	e.PutUint(slot)
 	return f.waitForSuccesses(len(ids), max((min(len(ids), policy.ProbedPeerCount)+1)/2, 1), func(index int) error {
 		if delay := placement.GetMaxStoreDelay(0, 0) * time.Duration(index/policy.ProbedPeerCount) / 2; delay > 0 &&
 			(background.SleepFor(ctx, delay) != nil || f.store.GetSilence() < placement.GetMaxStoreDelay(0, f.getLag())) {
 			return ErrUnavailable
 		}
-		_, err := f.caller.callControl(ctx, ids[index], controlProbeStore, e.Bytes)
-		return err
+		return f.requestProbe(ctx, ids[index], slot)
 	})
 }
 
+// errStoreRefusing is the reply to a request for a probe. Its text is part of the peer protocol.
+var errStoreRefusing = errors.New("the store refuses requests")
+
+// serveProbe sends no PUT while the store refuses this instance's requests.
 func (f *fitnessMonitor) serveProbe(ctx context.Context, d *codec.Decoder) error {
 	slot := d.GetUint()
 	if err := d.FinishDecoding(); err != nil {
 		return err
 	}
-	return f.probeStore(ctx, slot)
+	if f.hasMetRefusals() {
+		return errStoreRefusing
+	}
+	err := f.probeStore(ctx, slot)
+	if f.hasMetRefusals() { // The other copy may have succeeded.
+		return errStoreRefusing
+	}
+	return err
+}
+
+func (f *fitnessMonitor) hasMetRefusals() bool {
+	return f.Overload.IsStoreRefusing() || f.store.GetUptime() < time.Duration(f.probeRefusedUntil.Load())
 }
 
 // probeStore never replaces a proof. A failed condition shows as much as a success.
 func (f *fitnessMonitor) probeStore(ctx context.Context, slot uint64) error {
 	return f.waitForSuccesses(probeCopyCount, 1, func(int) error {
-		return f.store.CreateObject(ctx, f.names.GetProofName(slot%proofSlotCount), encodeProof(0, ""))
+		err := f.store.CreateObject(storeio.WithFinalRefusals(ctx), f.names.GetProofName(slot%proofSlotCount), encodeProof(0, ""))
+		if errors.Is(err, objectstore.ErrThrottled) {
+			f.probeRefusedUntil.Store(int64(f.store.GetUptime() + policy.MinProbeInterval))
+		}
+		return err
 	})
 }
 
