@@ -32,6 +32,24 @@ func (p Planner) FindAbsenceRevision(ctx context.Context, view *View, keys []str
 	if !p.canSearchAbsence(view, keys) {
 		return 0
 	}
+	return p.searchAbsence(ctx, view, keys)
+}
+
+// SearchAbsenceAtReplicas is the search of an owner for a caller that reaches no replica. Loading the leaves itself would delay its flushes.
+func (h routeHost) SearchAbsenceAtReplicas(ctx context.Context, view *View, commit *head.Request) uint64 {
+	var keys []string
+	for writes := commit.Writes; len(writes) > 0; writes = writes[head.CountWritesToKey(writes):] {
+		if writes[0].IsAbsenceCheck() {
+			keys = append(keys, writes[0].Key)
+		}
+	}
+	if len(keys) == 0 || !h.Planner.hasReplicas(view) {
+		return 0
+	}
+	return h.Planner.searchAbsence(ctx, view, keys)
+}
+
+func (p Planner) searchAbsence(ctx context.Context, view *View, keys []string) uint64 {
 	// The head looks for changes since the result, so the lowest revision serves all keys. Each slice
 	// uses the one that its replica has: the owner of a large head retains too few to give it another's.
 	groups := p.groupKeysBySlice(view, keys)

@@ -88,6 +88,14 @@ func (p Planner) EstimatePostingDelay(view *View) time.Duration {
 	return p.manager.Writers.Outboxes.EstimateDelay(view.Load.Group)
 }
 
+// AdmitTransaction returns overload.ErrShed if the route to view's head has no capacity for a transaction that has sent nothing.
+func (p Planner) AdmitTransaction(ctx context.Context, view *View) error {
+	if !view.IsPartial() {
+		return nil
+	}
+	return p.manager.Peers.AdmitTransaction(ctx, view.Keys.Start)
+}
+
 // FindIndirectHead returns the head of key if that is probably indirect, or nil. It reads no head.
 func (p Planner) FindIndirectHead(ctx context.Context, key string) delivery.IndirectHead {
 	start, err := p.manager.Directory.FindStart(ctx, directory.Position{Key: key})

@@ -18,7 +18,8 @@ type Unit struct {
 	Member   MemberID
 }
 
-func (u Unit) isHead() bool { return u.ID == u.Head }
+// IsHead reports whether u is a head, and not one of its replicas.
+func (u Unit) IsHead() bool { return u.ID == u.Head }
 
 // Assignment lists the members of the units that have load. It is immutable once it is shared.
 type Assignment struct {

@@ -59,7 +59,7 @@ type plannedUnit struct {
 	load float64
 }
 
-func (u *plannedUnit) isBusyHead() bool { return u.isHead() && u.load >= busyLoad }
+func (u *plannedUnit) isBusyHead() bool { return u.IsHead() && u.load >= busyLoad }
 
 // PlanAssignment returns the version that follows that of table, or nil if nothing needs to change.
 // getHealth is the coordinator's opinion as a caller. Without mayBalance, only the units of unfit or leaving members move.
@@ -112,7 +112,7 @@ func (w *worker) addUnit(unit *plannedUnit) {
 func (w *worker) countUnit(unit *plannedUnit, sign int) {
 	w.load += float64(sign) * unit.load
 	*w.hostLoad += float64(sign) * unit.load
-	if unit.isHead() {
+	if unit.IsHead() {
 		w.headCount += sign
 	}
 	if unit.isBusyHead() {
@@ -132,7 +132,7 @@ func (w *worker) getCost(unitLoad float64) float64 {
 
 // isSlowFor reports whether unit should leave w for a faster member, even if w has no other. A head may be the cause of its owner's lag.
 func (w *worker) isSlowFor(unit *plannedUnit) bool {
-	return w.IsSlowOwner && unit.isBusyHead() || w.IsSlow && unit.load >= busyLoad && (!unit.isHead() || w.IsOnSlowHost)
+	return w.IsSlowOwner && unit.isBusyHead() || w.IsSlow && unit.load >= busyLoad && (!unit.IsHead() || w.IsOnSlowHost)
 }
 
 // isCrowded reports whether w would need several rounds to shed its units, as after the start of a fleet.
@@ -156,7 +156,7 @@ func (p *planner) addUnits(loads []UnitLoad, getHealth HealthFunc, addsNewUnits 
 			unit.load = loads[index].Load
 		}
 		switch {
-		case (w == nil || w.Health != Healthy) && !hasLoad && !unit.isHead():
+		case (w == nil || w.Health != Healthy) && !hasLoad && !unit.IsHead():
 			continue // Its callers use the hash already.
 		case w == nil || w.Health != Healthy || w.IsLeaving:
 			unit.load = max(unit.load, busyLoad) // After a restart no member has reported it yet. All such units would go to one member.
@@ -183,7 +183,7 @@ func (p *planner) addUnits(loads []UnitLoad, getHealth HealthFunc, addsNewUnits 
 		if w == nil {
 			continue
 		}
-		if p.units = append(p.units, unit); unit.isHead() {
+		if p.units = append(p.units, unit); unit.IsHead() {
 			w.addUnit(unit)
 			w.hasMoved = true // A move is handed over in order only if both versions list the unit. Two replicas do not race.
 		} else {
@@ -203,7 +203,7 @@ func (p *planner) reassignUnits(orphans []*plannedUnit, getHealth HealthFunc) {
 			server = nil
 		}
 		// The replicas of a member move more cheaply than its only head.
-		if server != nil && (best == nil || unit.isHead() && server.busyHeadCount == 0 ||
+		if server != nil && (best == nil || unit.IsHead() && server.busyHeadCount == 0 ||
 			(!unit.isBusyHead() || best.busyHeadCount > 0) && !isGain(server.load+unit.load, best.load+unit.load)) {
 			server.addUnit(unit)
 			server.hasMoved = true
@@ -295,7 +295,7 @@ func (p *planner) selectMove(source *worker) (best *plannedUnit, bestDestination
 			}
 		}
 		// A move delays the writes of its head. Moving the other units has the same result, and delays fewer.
-		isDominantHead := unit.isHead() && 2*unit.load > source.load
+		isDominantHead := unit.IsHead() && 2*unit.load > source.load
 		if !source.isDrained && (unit.load < busyLoad || isAlone || isDominantHead) {
 			continue
 		}

@@ -47,7 +47,7 @@ func (t *Table) FindOwner(unit uint64, getHealth HealthFunc) MemberID {
 	if isAssigned && getHealth(assigned.Member) == Healthy {
 		return assigned.Member
 	}
-	if isAssigned && assigned.isHead() {
+	if isAssigned && assigned.IsHead() {
 		if spare := findAmongBest(t.Spares, unit, Healthy, getHealth); spare != 0 {
 			return spare
 		}
@@ -96,7 +96,7 @@ func findAmongAll(ids []MemberID, unit uint64, worstHealth Health, getHealth Hea
 func (t *Table) SelectUnitID(candidates []uint64, getHealth HealthFunc) uint64 {
 	unitCounts := map[MemberID]int{}
 	for _, unit := range t.Units {
-		if unitCounts[unit.Member]++; unit.isHead() {
+		if unitCounts[unit.Member]++; unit.IsHead() {
 			unitCounts[unit.Member] += replicasPerHead - 1
 		}
 	}

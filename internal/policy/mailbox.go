@@ -10,8 +10,11 @@ const (
 	SlotMemory = Timeout(time.Second)
 	// MailboxTimeout is the age of its reply object from which a mailbox counts as closed.
 	MailboxTimeout = 3 * SlotMemory
-	// MaxSlotCount bounds the slots of one head.
+	// MaxSlotCount bounds the slots that a head names, and those of a mailbox with one reply object.
 	MaxSlotCount = 64
+	// MaxGroupedSlotCount bounds the slots of a mailbox with a reply object for each SlotGroupSize of them. That many take
+	// the 1,200 calls per second of the busiest heads with a quarter of lost races, and their polls cost the owner a fifth of a core.
+	MaxGroupedSlotCount, SlotGroupSize = 256, 16
 )
 
 // GetMinSlotRevisionRate returns the PUTs per second from which a second writer loses most races for a head.
@@ -35,7 +38,33 @@ func GetReplyRetention(laterSize int) Timeout {
 
 // GetSlotCount returns how many slots take writeRate PUTs per second with few lost races.
 func GetSlotCount(writeRate float64, roundTrip time.Duration) uint64 {
-	return min(1+uint64(writeRate/ScaleRate(2.5, roundTrip)), MaxSlotCount)
+	return min(1+uint64(writeRate/ScaleRate(2.5, roundTrip)), MaxGroupedSlotCount)
+}
+
+// GetReplyPollInterval returns the pause between the polls for a call of age. It grows from minInterval, so that a late owner adds few GETs.
+func GetReplyPollInterval(age, minInterval time.Duration) time.Duration {
+	return min(max(age/5, minInterval), 4*minInterval)
+}
+
+// GetAdmittedShare returns the share of the new transactions, with remaining until their deadlines, that may use a mailbox whose calls
+// take callTime. Without a queue most take less than usualTime. Each caller draws by itself, so the load settles where the share matches the capacity.
+func GetAdmittedShare(callTime, usualTime, remaining time.Duration) float64 {
+	const requiredCallCount, sheddingRange = 3, 0.75
+	switch excess := float64(callTime)/float64(max(usualTime*4/3, time.Duration(SlotMemory))) - 1; {
+	case excess <= 0:
+		return 1
+	case remaining < requiredCallCount*callTime:
+		return 0
+	default:
+		return max(1-excess/sheddingRange, 0)
+	}
+}
+
+// GetOwnerStallTimeout returns how long a head that names slotCount slots must stay unchanged before their senders write it themselves.
+// A live owner has polled twice in the shortest. The more senders there are, the more their races would delay an owner that is only late.
+func GetOwnerStallTimeout(slotCount uint64) Timeout {
+	const minTimeout = Timeout(3 * SlotPollInterval)
+	return minTimeout + (MailboxTimeout-minTimeout)*Timeout(min(max(slotCount, 1), MaxSlotCount)-1)/(MaxSlotCount-1)
 }
 
 // GetSlotPollInterval returns the time between an owner's reads of each of slotCount slots that are in use. A few senders
@@ -44,8 +73,11 @@ func GetSlotPollInterval(slotCount uint64) Interval {
 	return min(SlotPollInterval*Interval(max(min(slotCount, MaxSlotCount), 6))/30, SlotPollInterval)
 }
 
+// IsLargeFleet reports whether memberCount members would overload the store if those that reach no peer downloaded the heads.
+func IsLargeFleet(memberCount int) bool { return memberCount > MaxSlotCount }
+
 // ArePostedRequestsCostly reports whether an owner that is not isolated opens the mailbox of a head with slotCount for calls. The sender of a
 // request has its result sooner, but downloads the head and its nodes. That is affordable in a small fleet, or for a few senders.
 func ArePostedRequestsCostly(slotCount uint64, memberCount int) bool {
-	return memberCount > MaxSlotCount && slotCount > MaxSlotCount/8
+	return IsLargeFleet(memberCount) && slotCount > MaxSlotCount/8
 }

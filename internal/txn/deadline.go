@@ -30,6 +30,16 @@ func (a *attempt) checkTimeToCommit(ctx context.Context) error {
 	return fmt.Errorf("%w: the commit needs about %v, and %v remain until the deadline", failure.ErrDeadlineNear, required.Round(time.Millisecond), remaining.Round(time.Millisecond))
 }
 
+// waitForAdmission returns overload.ErrShed if the route to a head of the plan has no capacity. It precedes the attempt's first request.
+func (a *attempt) waitForAdmission(ctx context.Context) error {
+	for _, p := range a.plan.prewrites {
+		if err := a.partitions.Planner.AdmitTransaction(ctx, p.view); err != nil {
+			return err
+		}
+	}
+	return a.partitions.Planner.AdmitTransaction(ctx, a.statusView)
+}
+
 // estimatePostingTime returns the time to allow for the attempt's requests to combiners.
 func (a *attempt) estimatePostingTime() time.Duration {
 	var prewriteDelay time.Duration

@@ -71,6 +71,9 @@ func (a *attempt) choosePlan(ctx context.Context, t *Transaction, all items) err
 	if a.call.previous.blindParts = a.plan.prewrites; len(all.reads) >= policy.LockingReadCount {
 		a.call.previous.blindParts, a.call.locksBlindWrites = append(slices.Clip(a.plan.prewrites), a.plan.commit), true
 	}
+	if err := a.waitForAdmission(ctx); err != nil {
+		return err
+	}
 	a.startLease(a.plan.prewrites)
 	if err := a.checkForBlockers(ctx); err != nil {
 		return err

@@ -3,10 +3,12 @@ package mailbox
 import (
 	"context"
 	"crypto/rand"
+	"errors"
 	"log/slog"
 	mathrand "math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -14,17 +16,17 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/base/background"
 	"github.com/nuvola-fleet/ledger/internal/base/config"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
-	"github.com/nuvola-fleet/ledger/internal/lab/knownbug"
+	"github.com/nuvola-fleet/ledger/internal/overload"
 	"github.com/nuvola-fleet/ledger/internal/policy"
 	"github.com/nuvola-fleet/ledger/internal/storeio"
 	"github.com/nuvola-fleet/ledger/objectstore/faultstore"
 	"github.com/nuvola-fleet/ledger/objectstore/memstore"
 )
 
-// These are the figures of one of 40 heads at the full load. A third of the calls are Resolves, which get no reply.
-const callerCount, callsPerSecond, requestSize, replySize = 600, 450, 1000, 250
+// These are the figures of the 40 heads at the full load. A third of the calls are Resolves, which get no reply.
+const callerCount, meanCallRate, maxCallRate, requestSize, replySize = 600, 450, 1200, 1000, 250
 
-const maxP99 = 2 * time.Second
+const maxP99, callTimeout = 2 * time.Second, 5 * time.Second
 
 // delayedOwner answers each call after the time of a head's PUT and its queue.
 type delayedOwner struct{}
@@ -56,69 +58,166 @@ func newTestService(t *testing.T, store *faultstore.Store) *Service {
 	return NewService(client, storeio.NewNames(storeio.DatabaseID{}), func(context.Context, []*head.Request) {})
 }
 
-// measureCalls returns the sorted latencies of the calls with a reply, which time out after 5 s.
-func measureCalls(t *testing.T, callers []*Service, duration time.Duration) (latencies []time.Duration) {
-	var mutex sync.Mutex
-	var calls sync.WaitGroup
-	for index := range int(duration.Seconds()) * callsPerSecond {
-		calls.Go(func() {
-			ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
-			defer cancel()
-			caller, startedAt, needsReply := callers[mathrand.N(len(callers))], time.Now(), index%3 != 0
-			maxAge := policy.Delay(policy.MailboxTimeout)
-			if needsReply {
-				maxAge = policy.Interval(0) // The plan of a transaction reads the view.
-			}
-			_, err := caller.LoadView(ctx, "", maxAge)
-			if err == nil {
-				_, err = caller.SendCall(ctx, "", makeRandomBytes(requestSize), needsReply)
-			}
-			if err != nil {
-				<-ctx.Done()
-			}
-			if mutex.Lock(); needsReply {
-				latencies = append(latencies, time.Since(startedAt))
-			}
-			mutex.Unlock()
-		})
-		time.Sleep(time.Second / callsPerSecond)
-	}
-	calls.Wait()
-	slices.Sort(latencies)
-	return latencies
+// mailboxLoad is open-loop calls to one mailbox from callerCount instances. Each times out after callTimeout.
+type mailboxLoad struct {
+	owner          Owner
+	isGrouped      bool
+	callsPerSecond int
+	duration       time.Duration
+	capacity       faultstore.Capacity
 }
 
-// measureBusyMailbox returns the p99 of the calls to a mailbox whose store sends byteRate bytes per second of each object.
-func measureBusyMailbox(t *testing.T, byteRate float64) (p99 time.Duration) {
+// loadResult describes the calls that need a reply. totalCount includes the others.
+type loadResult struct {
+	// latencies is sorted, and has callTimeout for each call that was sent and has failed.
+	latencies                               []time.Duration
+	answeredCount, refusedCount, totalCount int
+	getCount, putCount                      uint64
+}
+
+func (r *loadResult) getP99() time.Duration { return r.latencies[len(r.latencies)*99/100] }
+
+// sendCall reads the view and asks for admission first, as the plan of a transaction does. A Resolve does neither.
+func sendCall(ctx context.Context, caller *Service, needsReply bool) error {
+	maxAge := policy.Delay(policy.MailboxTimeout)
+	if needsReply {
+		maxAge = policy.Interval(0)
+	}
+	_, err := caller.LoadView(ctx, "", maxAge)
+	if err == nil && needsReply {
+		err = caller.AdmitTransaction(ctx, "")
+	}
+	if err == nil {
+		_, err = caller.SendCall(ctx, "", makeRandomBytes(requestSize), needsReply)
+	}
+	return err
+}
+
+func (l mailboxLoad) measureCalls(t *testing.T, callers []*Service) (result loadResult) {
+	var mutex sync.Mutex
+	var calls sync.WaitGroup
+	result.totalCount = int(l.duration.Seconds()) * l.callsPerSecond
+	for index := range result.totalCount {
+		calls.Go(func() {
+			ctx, cancel := context.WithTimeout(overload.WithPriority(t.Context(), overload.PriorityNewCommit), callTimeout)
+			defer cancel()
+			startedAt, needsReply := time.Now(), index%3 != 0
+			err := sendCall(ctx, callers[mathrand.N(len(callers))], needsReply)
+			mutex.Lock()
+			defer mutex.Unlock()
+			switch {
+			case !needsReply:
+			case errors.Is(err, overload.ErrShed):
+				result.refusedCount++
+			case err != nil:
+				result.latencies = append(result.latencies, callTimeout)
+			default:
+				result.answeredCount++
+				result.latencies = append(result.latencies, time.Since(startedAt))
+			}
+		})
+		time.Sleep(time.Second / time.Duration(l.callsPerSecond))
+	}
+	calls.Wait()
+	slices.Sort(result.latencies)
+	return result
+}
+
+func (l mailboxLoad) runLoad(t *testing.T) (result loadResult) {
 	synctest.Test(t, func(t *testing.T) {
 		store := faultstore.NewStore(memstore.NewStore(), faultstore.Profile{MinLatency: 20 * time.Millisecond, MaxLatency: 80 * time.Millisecond}, 1)
 		t.Cleanup(store.Close)
-		store.SetCapacity(func(string) faultstore.Capacity {
-			return faultstore.Capacity{ByteRate: byteRate, Burst: 10 * time.Millisecond, MaxQueueDelay: 10 * time.Second}
-		})
-		owner := newTestService(t, store)
-		owner.Tasks.StartGoroutine(func(ctx context.Context) { owner.ServeCalls(ctx, "", delayedOwner{}, callsPerSecond) })
-		callers := make([]*Service, callerCount)
-		for index := range callers {
-			callers[index] = newTestService(t, store)
+		store.SetCapacity(func(string) faultstore.Capacity { return l.capacity })
+		services := make([]*Service, 1+callerCount)
+		for index := range services {
+			services[index] = newTestService(t, store)
 		}
+		services[0].Tasks.StartGoroutine(func(ctx context.Context) {
+			services[0].ServeCalls(ctx, "", l.owner, ServerOptions{PostRate: float64(l.callsPerSecond), IsGrouped: l.isGrouped})
+		})
 		time.Sleep(time.Second)
-		latencies := measureCalls(t, callers, 5*time.Second)
-		p99 = latencies[len(latencies)*99/100]
+		result = l.measureCalls(t, services[1:])
+		for _, s := range services {
+			counters := s.Telemetry.GetCounters()
+			result.getCount, result.putCount = result.getCount+counters["store.requests:get"], result.putCount+counters["store.requests:put"]
+		}
 	})
-	return p99
+	t.Logf("p99=%v answeredCount=%d refusedCount=%d sentCount=%d, and %.2f GETs and %.2f PUTs per call", result.getP99(), result.answeredCount, result.refusedCount,
+		len(result.latencies), float64(result.getCount)/float64(result.totalCount), float64(result.putCount)/float64(result.totalCount))
+	return result
+}
+
+func requireTimelyCalls(t *testing.T, load mailboxLoad) loadResult {
+	t.Helper()
+	result := load.runLoad(t)
+	if result.getP99() > maxP99 || result.refusedCount > 0 {
+		t.Errorf("p99=%v and refusedCount=%d, expected at most %v and 0", result.getP99(), result.refusedCount, maxP99)
+	}
+	return result
+}
+
+func makeLink(byteRate float64, server string) faultstore.Capacity {
+	return faultstore.Capacity{ByteRate: byteRate, Burst: 10 * time.Millisecond, MaxQueueDelay: 10 * time.Second, Server: server}
 }
 
 // A storage node of the benchmarks sends 75 MB/s.
 func TestMailboxOfBusyHeadNeedsTwoThirdsOfStorageNode(t *testing.T) {
-	if p99 := measureBusyMailbox(t, 50e6); p99 > maxP99 {
-		t.Errorf("p99=%v, expected at most %v", p99, maxP99)
+	requireTimelyCalls(t, mailboxLoad{owner: delayedOwner{}, callsPerSecond: meanCallRate, duration: 5 * time.Second, capacity: makeLink(50e6, "")})
+}
+
+// All objects of the mailbox share the third of the node.
+func TestThreeBusyMailboxesShareOneStorageNode(t *testing.T) {
+	requireTimelyCalls(t, mailboxLoad{owner: delayedOwner{}, isGrouped: true, callsPerSecond: meanCallRate, duration: 5 * time.Second, capacity: makeLink(25e6, "node")})
+}
+
+func TestBusiestMailboxLosesFewRaces(t *testing.T) {
+	result := requireTimelyCalls(t, mailboxLoad{owner: delayedOwner{}, isGrouped: true, callsPerSecond: maxCallRate, duration: 3 * time.Second})
+	if limit := uint64(result.totalCount) * 7 / 4; result.putCount > limit {
+		t.Errorf("putCount=%d, expected at most %d", result.putCount, limit)
 	}
 }
 
-func TestThreeBusyMailboxesShareOneStorageNode(t *testing.T) {
-	bug := knownbug.ExpectFailure(t, "peer-cut-collapses")
-	if p99 := measureBusyMailbox(t, 25e6); p99 > maxP99 {
-		bug.Errorf("p99=%v, expected at most %v", p99, maxP99)
+// queueingOwner answers one call per interval, in order of arrival.
+type queueingOwner struct {
+	delayedOwner
+	interval time.Duration
+
+	mutex     sync.Mutex
+	busyUntil time.Time
+}
+
+func (o *queueingOwner) HandleCall(ctx context.Context, _ []byte) ([]byte, error) {
+	o.mutex.Lock()
+	delay := max(time.Until(o.busyUntil), 0) + o.interval
+	o.busyUntil = time.Now().Add(delay)
+	o.mutex.Unlock()
+	return makeRandomBytes(replySize), background.SleepFor(ctx, delay)
+}
+
+// The calls without a reply cannot be refused, and take half of the capacity.
+func TestOverloadedMailboxKeepsItsGoodput(t *testing.T) {
+	const capacity, seconds = 200, 20
+	result := mailboxLoad{owner: &queueingOwner{interval: time.Second / capacity}, isGrouped: true, callsPerSecond: 3 * capacity / 2, duration: seconds * time.Second}.runLoad(t)
+	if minCount := capacity / 2 * seconds * 9 / 10; result.answeredCount < minCount || result.answeredCount < len(result.latencies) {
+		t.Errorf("answeredCount=%d of %d that were sent, expected all and at least %d", result.answeredCount, len(result.latencies), minCount)
+	}
+}
+
+// lateOwner answers each call after 4 s.
+type lateOwner struct {
+	delayedOwner
+	callCount atomic.Int64
+}
+
+func (o *lateOwner) HandleCall(ctx context.Context, _ []byte) ([]byte, error) {
+	o.callCount.Add(1)
+	return makeRandomBytes(replySize), background.SleepFor(ctx, 4*time.Second)
+}
+
+func TestRunningCallIsNotPostedAgain(t *testing.T) {
+	owner := &lateOwner{}
+	result := mailboxLoad{owner: owner, isGrouped: true, callsPerSecond: 6, duration: time.Second}.runLoad(t)
+	if callCount := int(owner.callCount.Load()); callCount != result.totalCount-result.refusedCount {
+		t.Errorf("callCount=%d, expected %d", callCount, result.totalCount-result.refusedCount)
 	}
 }

@@ -1,6 +1,7 @@
 package mailbox
 
 import (
+	"slices"
 	"time"
 
 	"github.com/nuvola-fleet/ledger/internal/base/transport"
@@ -15,6 +16,8 @@ type postedCall struct {
 	id, postedAt uint64
 	needsReply   bool
 	request      string
+	// queueTime is how long the call had waited for that PUT. It is 0 unless the mailbox is grouped.
+	queueTime time.Duration
 }
 
 // reply answers the call with id. payload is empty if the owner is overloaded, or if it would exceed MaxMessageSize.
@@ -24,13 +27,20 @@ type reply struct {
 	payload      string
 }
 
-// replyObject is the object that the owner writes.
+// replyObject is an object that the owner writes. Only that of group 0 has a slotCount, a view and a callTime.
 type replyObject struct {
 	// writtenAt is a convergent time. slotCount is 0 if the mailbox is closed.
 	writtenAt, slotCount uint64
 	// view is the result of Owner.EncodeView.
 	view    string
 	replies []reply
+
+	// isGrouped means that each policy.SlotGroupSize slots have their own reply object. It needs format 4, as do the fields after it.
+	isGrouped bool
+	// callTime is the mean time of recent calls.
+	callTime time.Duration
+	// runningIDs has the late calls that the owner is still handling.
+	runningIDs []uint64
 }
 
 // encodeSlot returns a body that never repeats, because the last of calls has a new pair of id and postedAt.
@@ -44,15 +54,26 @@ func encodeSlot(calls []postedCall) []byte {
 		e.PutBool(c.needsReply)
 		e.PutString(c.request)
 	})
+	if slices.ContainsFunc(calls, func(c postedCall) bool { return c.queueTime != 0 }) {
+		for _, c := range calls {
+			e.PutInt(int64(c.queueTime))
+		}
+	}
 	return codec.SealTransientEnvelope(codec.KindMailboxSlot, e.Bytes)
 }
 
 func decodeSlot(body []byte) []postedCall {
 	return decodeObject(codec.KindMailboxSlot, body, func(d *codec.Decoder) []postedCall {
-		return codec.GetList(d, func(d *codec.Decoder) postedCall {
+		calls := codec.GetList(d, func(d *codec.Decoder) postedCall {
 			header := transport.Header{Priority: overload.Priority(d.GetByte()), Timeout: time.Duration(d.GetInt())}
-			return postedCall{header, d.GetUint(), d.GetUint(), d.GetBool(), d.GetString()}
+			return postedCall{header, d.GetUint(), d.GetUint(), d.GetBool(), d.GetString(), 0}
 		})
+		if d.GetRemainingSize() > 0 {
+			for index := range calls {
+				calls[index].queueTime = time.Duration(d.GetInt())
+			}
+		}
+		return calls
 	})
 }
 
@@ -68,15 +89,22 @@ func encodeReplyObject(o replyObject, nonce uint64) []byte {
 		e.PutBool(r.isOverloaded)
 		e.PutString(r.payload)
 	})
+	if o.isGrouped {
+		e.PutInt(int64(o.callTime))
+		codec.PutList(&e, o.runningIDs, (*codec.Encoder).PutUint)
+	}
 	return codec.SealTransientEnvelope(codec.KindMailboxReplies, e.Bytes)
 }
 
 func decodeReplyObject(body []byte) replyObject {
 	return decodeObject(codec.KindMailboxReplies, body, func(d *codec.Decoder) replyObject {
 		d.GetUint()
-		return replyObject{d.GetUint(), d.GetUint(), d.GetString(), codec.GetList(d, func(d *codec.Decoder) reply {
-			return reply{d.GetUint(), d.GetBool(), d.GetString()}
-		})}
+		o := replyObject{writtenAt: d.GetUint(), slotCount: d.GetUint(), view: d.GetString()}
+		o.replies = codec.GetList(d, func(d *codec.Decoder) reply { return reply{d.GetUint(), d.GetBool(), d.GetString()} })
+		if o.isGrouped = d.GetRemainingSize() > 0; o.isGrouped {
+			o.callTime, o.runningIDs = time.Duration(d.GetInt()), codec.GetList(d, (*codec.Decoder).GetUint)
+		}
+		return o
 	})
 }
 

@@ -3,6 +3,7 @@ package mailbox
 import (
 	"reflect"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -12,8 +13,20 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/overload"
 )
 
+// Version 0.5 refuses an object with bytes after its list.
+func TestObjectsOfUngroupedMailboxEndAfterTheirLists(t *testing.T) {
+	slot := fuzztest.GetPayload(t, codec.KindMailboxSlot, encodeSlot([]postedCall{{id: 1, request: "last"}}))
+	replies := fuzztest.GetPayload(t, codec.KindMailboxReplies,
+		encodeReplyObject(replyObject{replies: []reply{{1, false, "last"}}, callTime: time.Second, runningIDs: []uint64{2}}, 3))
+	for _, payload := range [][]byte{slot, replies} {
+		if !strings.HasSuffix(string(payload), "last") {
+			t.Errorf("payload=%q, expected the suffix %q", payload, "last")
+		}
+	}
+}
+
 func FuzzSlot(f *testing.F) {
-	seed := []postedCall{{transport.Header{Priority: overload.PriorityInDoubt, Timeout: time.Second}, 1, 2, true, "request"}}
+	seed := []postedCall{{transport.Header{Priority: overload.PriorityInDoubt, Timeout: time.Second}, 1, 2, true, "request", time.Millisecond}}
 	if decoded := decodeSlot(encodeSlot(seed)); !slices.Equal(decoded, seed) {
 		f.Fatalf("decoded=%v, expected %v", decoded, seed)
 	}
@@ -27,7 +40,7 @@ func FuzzSlot(f *testing.F) {
 }
 
 func FuzzReplyObject(f *testing.F) {
-	seed := replyObject{1, 2, "view", []reply{{3, false, "payload"}, {4, true, ""}}}
+	seed := replyObject{1, 2, "view", []reply{{3, false, "payload"}, {4, true, ""}}, true, time.Second, []uint64{6}}
 	if decoded := decodeReplyObject(encodeReplyObject(seed, 5)); !reflect.DeepEqual(decoded, seed) {
 		f.Fatalf("decoded=%v, expected %v", decoded, seed)
 	}

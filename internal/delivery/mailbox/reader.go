@@ -1,6 +1,7 @@
 package mailbox
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"math"
@@ -12,6 +13,7 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/base/telemetry"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/policy"
+	"github.com/nuvola-fleet/ledger/internal/storeio"
 	"github.com/nuvola-fleet/ledger/objectstore"
 )
 
@@ -24,11 +26,13 @@ type reader struct {
 	// revision is the last one that was passed to PollSlots.
 	revision uint64
 	// pollUntil has, for each slot, the time from which no sender uses it. It is zero unless a goroutine polls the slot.
-	pollUntil   [policy.MaxSlotCount]time.Time
+	pollUntil   [policy.MaxGroupedSlotCount]time.Time
 	polledCount uint64
 	// postRate is the PUTs per second of all slots, as of receivedAt.
 	postRate   float64
 	receivedAt time.Time
+	// unservedAt is when a call last arrived without a server.
+	unservedAt time.Time
 }
 
 // updateReader calls change with the reader of address. It keeps that only while it has a slot or a server.
@@ -46,14 +50,32 @@ func (s *Service) updateReader(address Address, change func(*reader)) {
 	}
 }
 
-// SelectSlotCount returns how many slots of address take the current rate of postings with few lost races.
-func (s *Service) SelectSlotCount(address Address) uint64 {
+// inspectReader calls inspect if address has a reader.
+func (s *Service) inspectReader(address Address, inspect func(*reader)) {
 	s.readerMutex.Lock()
 	defer s.readerMutex.Unlock()
 	if r := s.readers[address]; r != nil {
-		return r.getSlotCountLocked()
+		inspect(r)
 	}
-	return 1
+}
+
+// SelectSlotCount returns how many slots of address take the current rate of postings with few lost races.
+func (s *Service) SelectSlotCount(address Address) uint64 {
+	count := uint64(1)
+	s.inspectReader(address, func(r *reader) { count = min(r.getSlotCountLocked(), policy.MaxSlotCount) })
+	return count
+}
+
+// IsServing reports whether ServeCalls is running for the head at start.
+func (s *Service) IsServing(start string) (isServing bool) {
+	s.inspectReader(Address{Start: start}, func(r *reader) { isServing = r.server != nil })
+	return isServing
+}
+
+// HasUnservedCalls reports whether PollSlots has just found a call to the closed mailbox of the head at start.
+func (s *Service) HasUnservedCalls(start string) (hasCalls bool) {
+	s.inspectReader(Address{Start: start}, func(r *reader) { hasCalls = time.Since(r.unservedAt) < s.store.GetDelay(policy.SlotMemory) })
+	return hasCalls
 }
 
 // PollSlots reads the slots that h names for policy.SlotMemory, unless it has had that revision or a later one.
@@ -79,14 +101,26 @@ func (r *reader) startPollingLocked(slotCount uint64, duration policy.Timeout) {
 	}
 }
 
-func (r *reader) getSlotCountLocked() uint64 {
-	return policy.GetSlotCount(r.getPostRateLocked(), r.store.GetSlowRoundTrip())
+// removeServerLocked ends the polls for calls. Those for requests last for policy.SlotMemory, as after PollSlots.
+func (r *reader) removeServerLocked() {
+	until := time.Now().Add(r.store.GetDelay(policy.SlotMemory))
+	r.server = nil
+	for index := range r.pollUntil {
+		if r.pollUntil[index].After(until) {
+			r.pollUntil[index] = until
+		}
+	}
 }
 
-// getRateWindowLocked is longer with a server, because callers keep a count of slots for that long.
+// getSlotCountLocked follows the usual round trip. The slowest PUTs of an owner are those of its head, and say nothing about the slots.
+func (r *reader) getSlotCountLocked() uint64 {
+	return policy.GetSlotCount(r.getPostRateLocked(), min(r.store.GetSlowRoundTrip(), 2*r.store.GetRoundTrip()))
+}
+
+// getRateWindowLocked is longer with a server, so that ServerOptions.PostRate lasts until the callers have found the mailbox open.
 func (r *reader) getRateWindowLocked() float64 {
 	if r.server != nil {
-		return r.store.GetDelay(policy.MailboxTimeout).Seconds()
+		return r.store.GetDelay(policy.MailboxTimeout).Seconds() / 2
 	}
 	return r.store.GetDelay(policy.SlotMemory).Seconds() / 2
 }
@@ -99,6 +133,8 @@ func (r *reader) getPostRateLocked() float64 {
 type slotContent struct {
 	eTag     objectstore.ETag
 	postings []postingID
+	// readAt is when the last answered GET was sent.
+	readAt time.Time
 }
 
 // postingID has the time too, because a call that is posted again keeps its id.
@@ -107,8 +143,9 @@ type postingID struct{ id, postedAt uint64 }
 func (r *reader) pollSlot(ctx context.Context, index uint64) {
 	var known slotContent
 	for isNamed := true; isNamed; {
-		startedAt, pause := time.Now(), time.Duration(0)
-		postCount := r.dispatchEntries(ctx, r.readNewEntries(ctx, index, &known))
+		startedAt, previousReadAt, pause := time.Now(), known.readAt, time.Duration(0)
+		entries := r.readNewEntries(ctx, index, &known)
+		postCount := r.dispatchEntries(ctx, index, entries, time.Since(cmp.Or(previousReadAt, startedAt))/2)
 		r.updateReader(r.address, func(*reader) {
 			if postCount > 0 {
 				r.postRate, r.receivedAt = r.getPostRateLocked()+float64(postCount)/r.getRateWindowLocked(), time.Now()
@@ -132,14 +169,17 @@ func (r *reader) pollSlot(ctx context.Context, index uint64) {
 func (r *reader) readNewEntries(ctx context.Context, index uint64, known *slotContent) (added []postedCall) {
 	ctx, cancel := context.WithTimeout(ctx, r.store.GetDelay(policy.CombinerRequestTimeout))
 	defer cancel()
-	object, err := r.store.GetObject(ctx, r.getSlotName(r.address, index), known.eTag)
+	sentAt := time.Now()
+	object, err := r.store.GetObject(storeio.WithFinalRefusals(ctx), r.getSlotName(r.address, index), known.eTag)
 	if err != nil {
-		if !errors.Is(err, objectstore.ErrNotFound) && !errors.Is(err, objectstore.ErrNotModified) {
+		if errors.Is(err, objectstore.ErrNotFound) || errors.Is(err, objectstore.ErrNotModified) {
+			known.readAt = sentAt
+		} else if !errors.Is(err, objectstore.ErrThrottled) {
 			r.Telemetry.ReportFailure(ctx, "read mailbox", err)
 		}
 		return nil
 	}
-	next := slotContent{eTag: object.ETag}
+	next := slotContent{eTag: object.ETag, readAt: sentAt}
 	for _, c := range r.address.decodeEntries(object.Body) {
 		// The first GET returns the entries of an earlier period. A sender whose clock is only wrong posts again.
 		isOld := known.eTag == objectstore.NoETag && !r.isWithin(policy.MailboxTimeout, r.store.GetConvergentMicros(), c.postedAt)
@@ -152,8 +192,9 @@ func (r *reader) readNewEntries(ctx context.Context, index uint64, known *slotCo
 	return added
 }
 
-// dispatchEntries returns the count of PUTs that have posted entries. Without a server it drops the calls, whose callers find the mailbox closed.
-func (r *reader) dispatchEntries(ctx context.Context, entries []postedCall) (postCount int) {
+// dispatchEntries returns the count of PUTs that have posted entries, which have been in the slot at slotIndex for about pollDelay.
+// Without a server it drops the calls, whose callers find the mailbox closed.
+func (r *reader) dispatchEntries(ctx context.Context, slotIndex uint64, entries []postedCall, pollDelay time.Duration) (postCount int) {
 	if len(entries) == 0 {
 		return 0
 	}
@@ -168,7 +209,9 @@ func (r *reader) dispatchEntries(ctx context.Context, entries []postedCall) (pos
 			r.Telemetry.CountEvent(telemetry.CombineReceived)
 			requests = append(requests, request)
 		} else if current != nil {
-			current.startHandler(c)
+			current.startHandler(c, slotIndex, pollDelay)
+		} else {
+			r.updateReader(r.address, func(*reader) { r.unservedAt = time.Now() })
 		}
 	}
 	ctx, cancel := context.WithTimeout(ctx, r.store.GetDelay(policy.CombinerRequestTimeout))

@@ -11,6 +11,8 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/base/telemetry"
 	"github.com/nuvola-fleet/ledger/internal/base/transport"
 	"github.com/nuvola-fleet/ledger/internal/policy"
+	"github.com/nuvola-fleet/ledger/internal/storeio"
+	"github.com/nuvola-fleet/ledger/objectstore"
 )
 
 // call is a running SendCall. The sender owns the fields until done is closed.
@@ -18,8 +20,10 @@ type call struct {
 	postedCall
 	ctx context.Context
 	// The next posting is due at postAt. The next poll is due at pollAt, if postCount is positive.
-	postAt, pollAt time.Time
-	postCount      int
+	startedAt, postAt, pollAt time.Time
+	postCount                 int
+	// group is that of the last posting. seenRunningAt is the writtenAt of the last reply object that has listed the call as running.
+	group, seenRunningAt uint64
 
 	done  chan struct{}
 	reply []byte
@@ -48,16 +52,18 @@ type sender struct {
 	wake  chan struct{}
 	// lostRaceCount counts the consecutive PUTs that another caller has preceded.
 	lostRaceCount int
+	// groupSelector is random. It keeps the sender's calls in one group, so that they share polls.
+	groupSelector uint64
 }
 
 // SendCall posts request, of at most MaxMessageSize bytes, to a mailbox that LoadView has found open. With needsReply, it returns the
 // result of Owner.HandleCall: a reply, which is empty if it was too large, or transport.ErrOverloaded. Otherwise it returns after the PUT.
 func (s *Service) SendCall(ctx context.Context, start string, request []byte, needsReply bool) ([]byte, error) {
-	c := &call{postedCall: postedCall{id: s.Settings.GetRandom(), needsReply: needsReply, request: string(request)}, ctx: ctx, done: make(chan struct{})}
+	c := &call{postedCall: postedCall{id: s.Settings.GetRandom(), needsReply: needsReply, request: string(request)}, ctx: ctx, startedAt: time.Now(), done: make(chan struct{})}
 	s.senders.UpdateState(start, func(state *senderState) bool {
 		if state.wake == nil {
 			state.wake = make(chan struct{}, 1)
-			s.Tasks.StartGoroutine((&sender{Service: s, start: strings.Clone(start), wake: state.wake}).sendCalls)
+			s.Tasks.StartGoroutine((&sender{Service: s, start: strings.Clone(start), wake: state.wake, groupSelector: s.Settings.GetRandom()}).sendCalls)
 		}
 		state.calls = append(state.calls, c)
 		background.NotifyChannel(state.wake)
@@ -126,14 +132,16 @@ func (s *sender) postCalls(ctx context.Context, batch []*call) error {
 	if known.slotCount == 0 {
 		return ErrClosed
 	}
-	slot, err := s.ReadRandomSlot(ctx, Address{Start: s.start}, known.slotCount)
+	slot, err := s.readSlot(ctx, Address{Start: s.start}, s.selectSlot(known))
 	if err != nil {
 		return err
 	}
 	entries := make([]postedCall, len(batch))
 	for range 2 {
 		for index, c := range batch {
-			c.Header = transport.NewHeader(c.ctx)
+			if c.Header = transport.NewHeader(c.ctx); known.isGrouped {
+				c.queueTime = time.Since(c.startedAt).Truncate(time.Millisecond)
+			}
 			entries[index] = c.postedCall
 		}
 		indexes, isStored, err := slot.addEntries(ctx, entries)
@@ -141,12 +149,13 @@ func (s *sender) postCalls(ctx context.Context, batch []*call) error {
 			return err
 		}
 		if isStored {
-			s.recordPostings(batch, indexes)
+			s.recordPostings(batch, indexes, getGroup(slot.Index, known.isGrouped))
 			return nil
 		}
 		s.lostRaceCount++
 		s.Telemetry.CountEvent(telemetry.StoreConflict)
 	}
+	s.groupSelector = s.Settings.GetRandom() // The last group may have a single slot.
 	if err := background.SleepFor(ctx, s.Settings.AddJitter(s.store.GetDelay(policy.GetPutBackoff(s.lostRaceCount)))); err != nil {
 		return err
 	}
@@ -154,13 +163,22 @@ func (s *sender) postCalls(ctx context.Context, batch []*call) error {
 	return err
 }
 
-func (s *sender) recordPostings(batch []*call, indexes []int) {
+// selectSlot returns the index of a random slot in the sender's group.
+func (s *sender) selectSlot(known status) uint64 {
+	if !known.isGrouped {
+		return s.Settings.GetRandom() % known.slotCount
+	}
+	first := getGroup(s.groupSelector%known.slotCount, true) * policy.SlotGroupSize
+	return first + s.Settings.GetRandom()%min(known.slotCount-first, policy.SlotGroupSize)
+}
+
+func (s *sender) recordPostings(batch []*call, indexes []int, group uint64) {
 	s.lostRaceCount = 0
 	s.Telemetry.AddCount(telemetry.OwnerMailboxCall, len(indexes))
 	for _, index := range indexes {
 		c := batch[index]
-		c.postCount++
-		c.postAt = time.Now().Add(time.Duration(c.postCount+1) * s.store.GetDelay(policy.SlotMemory))
+		c.postCount, c.group = c.postCount+1, group
+		s.scheduleRepost(c)
 		c.pollAt = time.Now().Add(s.getPollInterval() + 3*s.store.GetRoundTrip()) // The owner's poll, and its two PUTs.
 		if !c.needsReply {
 			c.setResult(nil, nil)
@@ -168,24 +186,58 @@ func (s *sender) recordPostings(batch []*call, indexes []int) {
 	}
 }
 
+// pollReplies reads the reply objects of the calls whose poll is due.
 func (s *sender) pollReplies(ctx context.Context, calls []*call) error {
-	current, replies, err := s.readReplyObject(ctx, s.start)
+	var groups []uint64
+	hasLateCall := false
+	for _, c := range calls {
+		if c.postCount > 0 && time.Until(c.pollAt) <= 0 && !slices.Contains(groups, c.group) {
+			groups = append(groups, c.group)
+		}
+		hasLateCall = hasLateCall || time.Since(c.startedAt) > s.store.GetDelay(policy.SlotMemory)
+	}
+	objects := make([]replyObject, len(groups))
+	err := background.RunParallel(ctx, len(groups), func(ctx context.Context, index int) (err error) {
+		if objects[index], err = s.readReplyObject(storeio.WithFinalRefusals(ctx), s.start, groups[index]); errors.Is(err, objectstore.ErrThrottled) {
+			return nil // The next poll is the retry.
+		}
+		return err
+	})
 	if err != nil {
 		return err
 	}
-	pollAt := time.Now().Add(s.getPollInterval() / 2)
 	for _, c := range calls {
-		switch index := slices.IndexFunc(replies, func(r reply) bool { return r.id == c.id }); {
-		case index >= 0 && replies[index].isOverloaded:
-			c.setResult(nil, transport.ErrOverloaded) // Not transport.ErrRefused, because another copy may be handled.
-		case index >= 0:
-			c.setResult([]byte(replies[index].payload), nil)
-		case c.pollAt.Before(pollAt):
-			c.pollAt = pollAt
+		if index := slices.Index(groups, c.group); index >= 0 && c.postCount > 0 {
+			s.applyReplyObject(c, &objects[index])
 		}
 	}
-	if current.slotCount == 0 {
+	if hasLateCall && slices.ContainsFunc(calls, func(c *call) bool { return !c.hasEnded() }) { // Only group 0 shows whether the owner still serves.
+		if _, err := s.LoadView(storeio.WithFinalRefusals(ctx), s.start, policy.SlotMemory); !errors.Is(err, objectstore.ErrThrottled) {
+			return err
+		}
+	}
+	if known, _ := s.statuses.Get(s.start); known.slotCount == 0 {
 		return ErrClosed
 	}
 	return nil
+}
+
+// applyReplyObject ends c, or schedules its next poll.
+func (s *sender) applyReplyObject(c *call, object *replyObject) {
+	switch index := slices.IndexFunc(object.replies, func(r reply) bool { return r.id == c.id }); {
+	case index >= 0 && object.replies[index].isOverloaded:
+		c.setResult(nil, transport.ErrOverloaded) // Not transport.ErrRefused, because another copy may be handled.
+	case index >= 0:
+		c.setResult([]byte(object.replies[index].payload), nil)
+	case object.writtenAt != c.seenRunningAt && slices.Contains(object.runningIDs, c.id):
+		c.seenRunningAt = object.writtenAt
+		s.scheduleRepost(c)
+	}
+	if pollAt := time.Now().Add(policy.GetReplyPollInterval(time.Since(c.startedAt), s.getPollInterval()/2)); c.pollAt.Before(pollAt) {
+		c.pollAt = pollAt
+	}
+}
+
+func (s *sender) scheduleRepost(c *call) {
+	c.postAt = time.Now().Add(time.Duration(c.postCount+1) * s.store.GetDelay(policy.SlotMemory))
 }

@@ -3,15 +3,12 @@ package mailbox
 import (
 	"context"
 	"errors"
-	"slices"
 	"sync"
 	"time"
 
 	"github.com/nuvola-fleet/ledger/internal/base/background"
 	"github.com/nuvola-fleet/ledger/internal/base/transport"
 	"github.com/nuvola-fleet/ledger/internal/policy"
-	"github.com/nuvola-fleet/ledger/internal/storeio"
-	"github.com/nuvola-fleet/ledger/objectstore"
 )
 
 // Owner answers the calls to one mailbox.
@@ -24,42 +21,48 @@ type Owner interface {
 	HandleCall(ctx context.Context, request []byte) ([]byte, error)
 }
 
+// ServerOptions are the parameters of ServeCalls.
+type ServerOptions struct {
+	// PostRate is the calls per second that the mailbox expects at first.
+	PostRate float64
+	// IsGrouped gives each group of slots a reply object. Only callers that read format 4 can decode those.
+	IsGrouped bool
+}
+
 // server is an open mailbox.
 type server struct {
 	*Service
-	start string
-	owner Owner
+	start     string
+	owner     Owner
+	isGrouped bool
 	// ctx ends when the mailbox closes.
 	ctx context.Context
-	// answered signals a new reply.
-	answered chan struct{}
 
+	// mutex also guards the fields of the groups.
 	mutex sync.Mutex
 	// calledAt is the time of the last call, or of the opening.
 	calledAt time.Time
-	// replies is in order of completion. storedAt has the end of the first PUT of each that has had one.
-	replies  []reply
-	storedAt []time.Time
+	// groups has nil for those after the first that have had no call.
+	groups    [policy.MaxGroupedSlotCount / policy.SlotGroupSize]*replyGroup
+	callTimes callTimeMeter
 }
 
-// ServeCalls keeps the mailbox of the head at start open for as long as owner.ShouldServe. It expects postRate calls per second at first.
-func (s *Service) ServeCalls(ctx context.Context, start string, owner Owner, postRate float64) {
+// ServeCalls keeps the mailbox of the head at start open for as long as owner.ShouldServe.
+func (s *Service) ServeCalls(ctx context.Context, start string, owner Owner, options ServerOptions) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	v := &server{Service: s, start: start, owner: owner, ctx: ctx, answered: make(chan struct{}, 1), calledAt: time.Now()}
+	v := &server{Service: s, start: start, owner: owner, isGrouped: options.IsGrouped, ctx: ctx, calledAt: time.Now()}
+	first := newReplyGroup(v, 0)
+	v.groups[0] = first
 	s.updateReader(Address{Start: start}, func(r *reader) {
-		r.postRate, r.receivedAt, r.server = max(r.getPostRateLocked(), postRate), time.Now(), v
+		r.postRate, r.receivedAt, r.server = max(r.getPostRateLocked(), options.PostRate), time.Now(), v
 	})
-	defer s.updateReader(Address{Start: start}, func(r *reader) { r.server = nil })
-	eTag := objectstore.NoETag
+	defer s.updateReader(Address{Start: start}, (*reader).removeServerLocked)
 	for isOpen := true; isOpen && ctx.Err() == nil; {
 		startedAt := time.Now()
 		isOpen = owner.ShouldServe(v.getIdleTime())
-		var isStored bool
-		if eTag, isStored = v.writeReplyObject(ctx, eTag, isOpen); isOpen && isStored {
-			_ = background.SleepUnless(ctx, s.store.GetDelay(policy.SlotMemory/2), v.answered) // The loop condition checks ctx.
-		}
-		_ = background.SleepFor(ctx, s.getPollInterval()*2/3-time.Since(startedAt))
+		isStored := first.writeObject(ctx, func(ctx context.Context, next *replyObject) error { return v.addStatus(ctx, next, isOpen) })
+		first.waitForNextWrite(ctx, startedAt, isOpen && isStored)
 	}
 }
 
@@ -69,55 +72,42 @@ func (v *server) getIdleTime() time.Duration {
 	return time.Since(v.calledAt)
 }
 
-// writeReplyObject sends one PUT, and returns the ETag for the next.
-func (v *server) writeReplyObject(ctx context.Context, eTag objectstore.ETag, isOpen bool) (_ objectstore.ETag, isStored bool) {
-	next := replyObject{writtenAt: v.store.GetConvergentMicros(), replies: v.listReplies()}
+// addStatus completes the reply object of group 0. It follows the listing of the replies, so the view has the effect of each.
+func (v *server) addStatus(ctx context.Context, next *replyObject, isOpen bool) error {
 	if isOpen {
 		v.updateReader(Address{Start: v.start}, func(r *reader) {
-			next.slotCount = r.getSlotCountLocked()
+			next.slotCount = min(r.getSlotCountLocked(), getMaxSlotCount(v.isGrouped))
 			r.startPollingLocked(next.slotCount, policy.MailboxTimeout+policy.SlotMemory) // A caller's cached status may include a slot for that long.
 		})
 	}
-	ctx, cancel := context.WithTimeout(ctx, v.store.GetDelay(policy.MailboxTimeout))
-	defer cancel()
-	view, err := v.owner.EncodeView(ctx) // It follows listReplies, so the view has the effect of every reply.
-	if err != nil {
-		v.Telemetry.ReportFailure(ctx, "write mailbox", err)
-		return eTag, false
-	}
-	next.view = string(view)
-	current, isStored, err := v.store.SwapObject(ctx, storeio.Swap{Name: v.getReplyObjectName(v.start), Body: encodeReplyObject(next, v.Settings.GetRandom()), ExpectedETag: eTag})
-	v.Telemetry.ReportFailure(ctx, "write mailbox", err)
-	v.mutex.Lock()
-	defer v.mutex.Unlock()
-	for isStored && len(v.storedAt) < len(next.replies) {
-		v.storedAt = append(v.storedAt, time.Now())
-	}
-	if !isStored && err == nil && ListEntryIDs(current.Body) == nil {
-		clear(v.storedAt) // An erasure has removed the stored replies, so they expire at once.
-	}
-	return current.ETag, isStored
+	view, err := v.owner.EncodeView(ctx)
+	next.view, next.callTime = string(view), v.getCallTime()
+	return err
 }
 
-// listReplies drops the replies that have been stored for policy.GetReplyRetention, or exceed maxBatchSize, and returns the others.
-func (v *server) listReplies() []reply {
+func (v *server) getCallTime() time.Duration {
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
-	index := len(v.replies)
-	for size := 0; index > 0 && size < maxBatchSize && (index > len(v.storedAt) || time.Since(v.storedAt[index-1]) < v.store.GetDelay(policy.GetReplyRetention(size))); index-- {
-		size += len(v.replies[index-1].payload)
+	var ages []time.Duration
+	for _, g := range v.groups {
+		for _, running := range g.listLateCallsLocked() {
+			ages = append(ages, v.limitSample(time.Since(running.startedAt)))
+		}
 	}
-	v.replies, v.storedAt = slices.Delete(v.replies, 0, index), v.storedAt[min(index, len(v.storedAt)):]
-	return slices.Clone(v.replies)
+	return v.callTimes.getMean(ages)
 }
 
-// startHandler gives a refused call no goroutine.
-func (v *server) startHandler(c postedCall) {
-	v.mutex.Lock()
-	v.calledAt = time.Now()
-	v.mutex.Unlock()
+// limitSample bounds the weight of one call in the published time.
+func (v *server) limitSample(callTime time.Duration) time.Duration {
+	return min(callTime, v.store.GetDelay(policy.MailboxTimeout))
+}
+
+// startHandler serves c, which has been in the slot at slotIndex for about pollDelay. It gives a refused call no goroutine.
+func (v *server) startHandler(c postedCall, slotIndex uint64, pollDelay time.Duration) {
+	running := &runningCall{id: c.id, receivedAt: time.Now(), startedAt: time.Now().Add(-v.limitSample(max(c.queueTime, 0)) - pollDelay)}
+	g := v.beginCall(running, getGroup(slotIndex, v.isGrouped))
 	if !v.Overload.ReserveHandler(c.Priority, len(c.request)) {
-		v.addReply(c, nil, transport.ErrOverloaded)
+		g.endCall(running, c, nil, transport.ErrOverloaded)
 		return
 	}
 	v.Tasks.StartGoroutine(func(context.Context) {
@@ -125,19 +115,37 @@ func (v *server) startHandler(c postedCall) {
 		ctx, cancel := c.NewContext(v.ctx, time.Now())
 		defer cancel()
 		payload, err := v.owner.HandleCall(ctx, []byte(c.request))
-		v.addReply(c, payload, err)
+		g.endCall(running, c, payload, err)
 	})
 }
 
-func (v *server) addReply(c postedCall, payload []byte, err error) {
-	if !c.needsReply || err != nil && !errors.Is(err, transport.ErrOverloaded) {
-		return
+// beginCall adds running to the group at index, and returns that.
+func (v *server) beginCall(running *runningCall, index uint64) *replyGroup {
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	if v.calledAt = time.Now(); v.groups[index] == nil {
+		v.groups[index] = newReplyGroup(v, index)
+		v.Tasks.StartGoroutine(v.groups[index].writeOnDemand)
 	}
+	v.groups[index].running[running] = struct{}{}
+	return v.groups[index]
+}
+
+// endCall passes the result of c to the writer of the reply object.
+func (g *replyGroup) endCall(running *runningCall, c postedCall, payload []byte, err error) {
 	if len(payload) > MaxMessageSize {
 		payload = nil
 	}
-	v.mutex.Lock()
-	defer v.mutex.Unlock()
-	v.replies = append(v.replies, reply{c.id, err != nil, string(payload)})
-	background.NotifyChannel(v.answered)
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	delete(g.running, running)
+	if !c.needsReply || err != nil && !errors.Is(err, transport.ErrOverloaded) {
+		return
+	}
+	startedAt := running.startedAt
+	if err != nil { // A refusal is quick, but shows an overload as a late reply does.
+		startedAt = time.Time{}
+	}
+	g.replies, g.unstoredStarts = append(g.replies, reply{c.id, err != nil, string(payload)}), append(g.unstoredStarts, startedAt)
+	background.NotifyChannel(g.answered)
 }

@@ -3,7 +3,8 @@
 // Senders add entries to the slots of a mailbox with conditional PUTs, and the owner polls the slots. An entry is either of:
 //   - A request, from an instance that cannot call the owner. The head has the count of slots, and the result.
 //   - A call, from a member that reaches no other. While the mailbox is open for calls, the owner
-//     writes the reply object, which has the replies, the count of slots and a partial view of the head.
+//     writes a reply object for each group of slots. The first also has the count of slots, a partial
+//     view of the head, and the time that calls take, by which callers refuse new transactions.
 //
 // Like the network, a mailbox may lose, repeat or delay an entry, and two members may serve it at once. A reply always comes
 // from a handler that started after its call. Clocks only decide when an entry is dropped, and whether a mailbox counts as open.
@@ -50,6 +51,9 @@ type Service struct {
 	statuses    *lru.Cache[string, status]
 	statusReads background.SharedCalls[string, status]
 	senders     keyed.Map[senderState]
+	// openings has the time of the last RequestOpening that has sent a request.
+	openings  *lru.Cache[string, time.Time]
+	admission admissionDraw
 
 	receiveRequests func(context.Context, []*head.Request)
 	readerMutex     sync.Mutex
@@ -60,13 +64,33 @@ type Service struct {
 type status struct {
 	slotCount uint64
 	view      string
+	isGrouped bool
+	callTime  time.Duration
 	readAt    time.Time
+	// closedAt is when a GET last found the mailbox closed after one that found it open.
+	closedAt time.Time
+}
+
+// getGroup returns the index of the reply object for the calls in the slot at slotIndex.
+func getGroup(slotIndex uint64, isGrouped bool) uint64 {
+	if !isGrouped {
+		return 0
+	}
+	return slotIndex / policy.SlotGroupSize
+}
+
+func getMaxSlotCount(isGrouped bool) uint64 {
+	if isGrouped {
+		return policy.MaxGroupedSlotCount
+	}
+	return policy.MaxSlotCount
 }
 
 // NewService returns a Service. It sends no request until it is used. receiveRequests gets the requests of each slot in order.
 func NewService(store *storeio.Client, names storeio.Names, receiveRequests func(context.Context, []*head.Request)) *Service {
 	statuses, _ := lru.New[string, status](maxStatusCount) // New fails only for a size below 1.
-	return &Service{Services: store.Services, store: store, names: names, statuses: statuses, receiveRequests: receiveRequests, readers: map[Address]*reader{}}
+	openings, _ := lru.New[string, time.Time](maxStatusCount)
+	return &Service{Services: store.Services, store: store, names: names, statuses: statuses, openings: openings, receiveRequests: receiveRequests, readers: map[Address]*reader{}}
 }
 
 // getPrefix returns a prefix among the outboxes, because an erasure overwrites every object there.
@@ -75,7 +99,13 @@ func (s *Service) getPrefix(start string) string {
 	return fmt.Sprintf("%s%x/", s.names.GetAllOutboxesPrefix(), id[:])
 }
 
-func (s *Service) getReplyObjectName(start string) string { return s.getPrefix(start) + "replies" }
+// getReplyObjectName gives each group a directory, as getSlotName does.
+func (s *Service) getReplyObjectName(start string, group uint64) string {
+	if group == 0 {
+		return s.getPrefix(start) + "replies"
+	}
+	return fmt.Sprintf("%sgroup-%d/replies", s.getPrefix(start), group)
+}
 
 // IsKnownOpen reports whether a recent GET has found the mailbox of the head at start open.
 func (s *Service) IsKnownOpen(start string) bool {
@@ -92,7 +122,8 @@ func (s *Service) LoadView(ctx context.Context, start string, maxAge policy.Dela
 	if !found || time.Since(known.readAt) >= s.store.GetDelay(maxAge) {
 		var err error
 		known, err = s.statusReads.ShareCall(ctx, start, func() (status, error) {
-			current, _, err := s.readReplyObject(ctx, start)
+			_, err := s.readReplyObject(ctx, start, 0)
+			current, _ := s.statuses.Get(start)
 			return current, err
 		})
 		if err != nil {
@@ -105,30 +136,33 @@ func (s *Service) LoadView(ctx context.Context, start string, maxAge policy.Dela
 	return known.view, nil
 }
 
-// readReplyObject sends a GET, and caches the status.
-func (s *Service) readReplyObject(ctx context.Context, start string) (status, []reply, error) {
+// readReplyObject sends a GET, and caches the status of group 0.
+func (s *Service) readReplyObject(ctx context.Context, start string, group uint64) (replyObject, error) {
 	requestedAt := s.store.GetConvergentMicros()
-	object, err := s.store.GetObject(ctx, s.getReplyObjectName(start), objectstore.NoETag)
+	object, err := s.store.GetObject(ctx, s.getReplyObjectName(start, group), objectstore.NoETag)
 	if err != nil && !errors.Is(err, objectstore.ErrNotFound) {
-		return status{}, nil, err
+		return replyObject{}, err
 	}
 	decoded := decodeReplyObject(object.Body)
-	current := status{readAt: time.Now()}
+	if group > 0 {
+		return decoded, nil
+	}
+	previous, _ := s.statuses.Get(start)
+	current := status{readAt: time.Now(), closedAt: previous.closedAt}
 	if s.isWithin(policy.MailboxTimeout, decoded.writtenAt, requestedAt) || s.isWithin(policy.MailboxTimeout, decoded.writtenAt, s.store.GetConvergentMicros()) {
-		current.slotCount, current.view = min(decoded.slotCount, policy.MaxSlotCount), strings.Clone(decoded.view)
+		current.slotCount, current.view = min(decoded.slotCount, getMaxSlotCount(decoded.isGrouped)), strings.Clone(decoded.view)
+		current.isGrouped, current.callTime = decoded.isGrouped, decoded.callTime
+	}
+	if current.slotCount == 0 && previous.slotCount > 0 {
+		current.closedAt = current.readAt
 	}
 	s.statuses.Add(strings.Clone(start), current)
-	return current, decoded.replies, nil
+	return decoded, nil
 }
 
 // getPollInterval returns the pause between two polls of one object. It does not grow on a slow store, whose GETs space the polls already.
 func (s *Service) getPollInterval() time.Duration {
 	return min(s.store.GetDelay(policy.SlotPollInterval), time.Duration(policy.SlotPollInterval))
-}
-
-// EstimateCallTime returns the time within which most calls have a reply: the GET and the PUT of a slot, its poll, two PUTs and a poll.
-func (s *Service) EstimateCallTime() time.Duration {
-	return 3*s.getPollInterval() + 6*s.store.GetRoundTrip()
 }
 
 // isWithin reports whether two convergent times differ by at most timeout.

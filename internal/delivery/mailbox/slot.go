@@ -57,8 +57,12 @@ type Slot struct {
 }
 
 // ReadRandomSlot reads one of the first slotCount slots of address.
-func (s *Service) ReadRandomSlot(ctx context.Context, address Address, slotCount uint64) (_ *Slot, err error) {
-	slot := &Slot{Address: address, Index: s.Settings.GetRandom() % min(slotCount, policy.MaxSlotCount), service: s}
+func (s *Service) ReadRandomSlot(ctx context.Context, address Address, slotCount uint64) (*Slot, error) {
+	return s.readSlot(ctx, address, s.Settings.GetRandom()%min(slotCount, policy.MaxSlotCount))
+}
+
+func (s *Service) readSlot(ctx context.Context, address Address, index uint64) (_ *Slot, err error) {
+	slot := &Slot{Address: address, Index: index, service: s}
 	if slot.stored, err = s.store.GetObject(ctx, s.getSlotName(address, slot.Index), objectstore.NoETag); err != nil && !errors.Is(err, objectstore.ErrNotFound) {
 		return nil, err
 	}

@@ -12,9 +12,9 @@ func (s *Service) SelectSlotCount(next *head.Head) uint64 {
 	switch count := max(s.Mailboxes.SelectSlotCount(mailbox.GetRequestAddress(&next.Contents))+1, next.Load.SlotCount) - 1; {
 	case s.Settings.CombineRate == 0:
 		return 0
-	case s.Overload.IsFallingBack() && next.Load.SlotCount > 0: // The mailbox is open for calls.
+	case s.Mailboxes.IsServing(next.Keys.Start):
 		return max(count, 2) // That count lengthens head.Load.GetResultRetention.
-	case next.GetRevisionRate(s.store.GetConvergentMicros()) < policy.GetMinSlotRevisionRate(s.store.GetSlowRoundTrip()):
+	case s.getActivity(next) < 1:
 		return 0
 	default:
 		return count
@@ -22,8 +22,18 @@ func (s *Service) SelectSlotCount(next *head.Head) uint64 {
 }
 
 // hasBecomeIdle reports whether the slots that view names are left from an earlier load.
-func (s *Service) hasBecomeIdle(view *delivery.View) bool {
-	return view.Head.GetRevisionRate(s.store.GetConvergentMicros()) < policy.GetMinSlotRevisionRate(s.store.GetSlowRoundTrip())/2
+func (s *Service) hasBecomeIdle(view *delivery.View) bool { return s.getActivity(view.Head) < 0.5 }
+
+// getActivity returns at least 1 if the owner of h writes it back to back, so that a second writer would lose most races.
+// A large head has few revisions per second, because each PUT is slow, so its requests count too.
+func (s *Service) getActivity(h *head.Head) float64 {
+	const requestsPerRevision = 4
+	now := s.store.GetConvergentMicros()
+	rate := h.GetRevisionRate(now)
+	if head.GetDistance(now, h.Load.UpdatedAt) <= uint64(s.store.GetDelay(policy.MailboxTimeout).Microseconds()) && h.Load.SlotCount > 0 {
+		rate = max(rate, h.Load.GetRate()/requestsPerRevision)
+	}
+	return rate / policy.GetMinSlotRevisionRate(s.store.GetSlowRoundTrip())
 }
 
 // pollNamedSlots makes the owner of view's head read the slots that view names.

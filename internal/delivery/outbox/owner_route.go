@@ -45,8 +45,12 @@ func (r *ownerRoute) DeliverRequests(ctx context.Context, view *delivery.View, r
 	if view.Load.SlotCount == 0 || r.Settings.CombineRate == 0 || len(r.postings) == 0 && r.hasBecomeIdle(view) {
 		return requests, nil
 	}
-	if r.shouldBypass(view, requests, r.store.GetDelay(policy.Timeout(3*policy.SlotPollInterval))) { // A live owner has polled twice by then.
-		if r.host.IsActingOwner(r.start) {
+	isOwner, stallTimeout := r.host.IsActingOwner(r.start), policy.GetOwnerStallTimeout(view.Load.SlotCount)
+	if isOwner { // It has lost races to a second owner, which may have given up the head since.
+		stallTimeout = policy.GetOwnerStallTimeout(1)
+	}
+	if r.shouldBypass(view, requests, r.store.GetDelay(stallTimeout)) {
+		if isOwner {
 			clear(r.postings) // Its own revisions would count as progress of the other owner.
 		}
 		return requests, nil

@@ -49,7 +49,7 @@ func (r *Route) ForwardRequests(view *delivery.View, requests []*delivery.Pendin
 	// A former owner that kept writing would race with the new one.
 	hasOtherOwner := hasOwner && owner != s.Mesh.GetSelf()
 	isFormerOwner := hasOtherOwner && (len(r.writes) > 0 || !s.Mesh.IsHealthy())
-	hasMailbox := !hasOwner && s.mailboxes.IsKnownOpen(r.start)
+	hasMailbox := !hasOwner && (s.mailboxes.IsKnownOpen(r.start) || s.expectsReopening(r.start))
 	for _, p := range requests {
 		r.setWriting(p, isWriting)
 		canCall := hasOwner || hasMailbox && p.Extent != nil

@@ -67,6 +67,8 @@ type Host interface {
 	ConfirmStoredView(ctx context.Context, start string, freshness delivery.Freshness, prefetch func(cached *delivery.View)) (*delivery.View, error)
 	// LoadExtent returns a view of the head that owns the first key of extent.
 	LoadExtent(ctx context.Context, extent head.Extent, freshness delivery.Freshness) (*delivery.View, error)
+	// SearchAbsenceAtReplicas returns an AbsenceRevision for commit, a request to view's head, or 0.
+	SearchAbsenceAtReplicas(ctx context.Context, view *delivery.View, commit *head.Request) uint64
 	// NoticeReply reports a view from a peer, and the final statuses of some of its intents.
 	NoticeReply(view *delivery.View, statuses []head.Status)
 	// WaitForLayoutChange returns once the head with headHash is no longer reserved for a split or a merge, or ctx ends.

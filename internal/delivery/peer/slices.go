@@ -1,6 +1,7 @@
 package peer
 
 import (
+	"context"
 	"slices"
 	"strings"
 	"sync"
@@ -170,6 +171,11 @@ func (m *SliceMaps) GetSliceMap(start string) slicing.Map {
 		return slicing.Map{} // A replica has no mailbox.
 	}
 	return m.getMap(start)
+}
+
+// canCallerUseReplicas reports whether the caller of the handler with ctx reads the nodes of the head at start from replicas.
+func (m *SliceMaps) canCallerUseReplicas(ctx context.Context, start string) bool {
+	return len(m.GetSliceMap(start).Slices) > 0 && !isMailboxCall(ctx)
 }
 
 // recordLoad counts load of a head that this instance owns. It plans the slices when that is due.

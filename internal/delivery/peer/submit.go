@@ -83,6 +83,9 @@ func (o *Owner) serveRequest(ctx context.Context, d *codec.Decoder, e *codec.Enc
 		return err
 	}
 	o.noticeServedView(view)
+	if isMailboxCall(ctx) && f.request.Kind == head.KindCommit && f.request.AbsenceRevision == 0 {
+		f.request.AbsenceRevision = o.host.SearchAbsenceAtReplicas(ctx, view, f.request)
+	}
 	result, err := o.applyRequest(ctx, view, f)
 	if err != nil {
 		return err
@@ -170,7 +173,7 @@ func (o *Owner) waitForResult(ctx context.Context, start string, p *delivery.Pen
 // prefetchReply loads the nodes of a reply's extent while its request waits for a PUT. If
 // the cache cannot hold the tree, such searches count as reads, and so can move to replicas.
 func (o *Owner) prefetchReply(ctx context.Context, view *servedView, extent *head.Extent) {
-	if len(o.sliceMaps.GetSliceMap(view.Keys.Start).Slices) > 0 {
+	if o.sliceMaps.canCallerUseReplicas(ctx, view.Keys.Start) {
 		return
 	}
 	if view.GetTreeSize() >= uint64(o.Settings.CacheSize) {

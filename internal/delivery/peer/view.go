@@ -72,7 +72,7 @@ func (v *viewEncoder) encodeView(ctx context.Context, e *codec.Encoder, view *de
 }
 
 func (v *viewEncoder) encodeOwnedView(ctx context.Context, e *codec.Encoder, view *servedView, extent *head.Extent) error {
-	hasReplicas := extent.Count > 0 && len(v.sliceMaps.GetSliceMap(view.Keys.Start).Slices) > 0
+	hasReplicas := extent.Count > 0 && v.sliceMaps.canCallerUseReplicas(ctx, view.Keys.Start)
 	return v.encodePartialView(ctx, e, view, extent, fragmentLimits{isCacheOnly: hasReplicas})
 }
 

@@ -103,6 +103,21 @@ func (c *coordinator) reloadAssignment(ctx context.Context) error {
 	return err
 }
 
+// followFailovers runs until Close. The owner of a head checks as often as the coordinator plans, because a spare is already racing with it.
+func (c *coordinator) followFailovers(ctx context.Context) {
+	stored := NewStoredAssignment(c.store, c.names)
+	for loadedAt := time.Now(); background.SleepFor(ctx, policy.PlanInterval) == nil; {
+		if !c.IsIsolated() {
+			continue
+		}
+		ownsHead := slices.ContainsFunc(c.listUnits(c.self.ID), placement.Unit.IsHead)
+		if ownsHead || c.fitness.work.hasUnits.Load() && time.Since(loadedAt) >= c.getReportInterval() {
+			loadedAt = time.Now()
+			c.reportFailure(ctx, c.followFailover(ctx, stored))
+		}
+	}
+}
+
 // followFailover is reloadAssignment for an isolated instance, which would otherwise race with the new owners of its heads. It ignores
 // a version that leaves this instance a unit. That is a planned move, whose destination may be isolated too and never learn of it.
 func (c *coordinator) followFailover(ctx context.Context, stored *StoredAssignment) error {

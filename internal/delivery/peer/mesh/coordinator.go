@@ -48,7 +48,6 @@ func (c *coordinator) getReportInterval() time.Duration {
 }
 
 func (c *coordinator) sendReports(ctx context.Context) {
-	stored := NewStoredAssignment(c.store, c.names)
 	for measuredAt := time.Now(); background.SleepFor(ctx, c.Settings.AddJitter(c.getReportInterval())) == nil; {
 		report := c.fitness.work.meter.TakeReport(time.Since(measuredAt))
 		report.Member, report.Uptime, report.Unreachable = c.self.ID, c.store.GetUptime()-c.view.Load().changedAt, c.table.listUnreachable()
@@ -62,9 +61,6 @@ func (c *coordinator) sendReports(ctx context.Context) {
 			}
 		} else {
 			c.recordReport(report)
-		}
-		if len(report.Units) > 0 && c.IsIsolated() {
-			c.reportFailure(ctx, c.followFailover(ctx, stored))
 		}
 	}
 }
