@@ -19,3 +19,10 @@ const (
 	// MaxReplicaViewAge bounds the age of a replica's answer to a read that accepts any revision.
 	MaxReplicaViewAge = 500 * time.Millisecond
 )
+
+// GetHeadHedgeInterval returns the least time between the hedges with which each of replicaCount replicas downloads a head of headSize bytes.
+// An owner is often late because its head is large, and unbounded downloads would delay its PUTs further.
+func GetHeadHedgeInterval(headSize, replicaCount int) time.Duration {
+	const bytesPerSecond = 32 << 20
+	return time.Duration(float64(headSize) * float64(replicaCount) / bytesPerSecond * float64(time.Second))
+}

@@ -43,7 +43,9 @@ type follower struct {
 	load      slicing.Load
 	// ownerMapVersion is the version of the slicing.Map in the owner's last reply.
 	ownerMapVersion atomic.Uint64
-	subLease        readlease.SubLease
+	// headSize is that of the last head that this replica has downloaded. nextHedgeAt is the uptime from which a hedge may download the next.
+	headSize, nextHedgeAt atomic.Int64
+	subLease              readlease.SubLease
 	// renewals shares the requests for subLease, by the revision that they wait for.
 	renewals background.SharedCalls[uint64, struct{}]
 }
@@ -164,6 +166,7 @@ func (f *follower) fetchSlice(ctx context.Context, freshness delivery.Freshness)
 		if err != nil {
 			return nil, err
 		}
+		f.headSize.Store(int64(stored.MemorySize))
 		return s.revisions.retainStoredView(stored), nil
 	}
 	requestSlice := func(ctx context.Context) (*servedView, error) {
@@ -174,12 +177,28 @@ func (f *follower) fetchSlice(ctx context.Context, freshness delivery.Freshness)
 		return view, err
 	}
 	// An overloaded owner refuses the call before any commit. The hedge then serves all reads of the slice, so it gets reserved tokens.
-	view, err := runHedged(overload.WithPriority(ctx, overload.PriorityMaintenance), s.Services, s.store.GetDelay(policy.OwnerReplyTimeout), requestSlice, bypassOwner)
+	hedgeDelay := max(s.store.GetDelay(policy.OwnerReplyTimeout), time.Duration(f.nextHedgeAt.Load())-s.store.GetUptime())
+	view, err := runHedged(overload.WithPriority(ctx, overload.PriorityMaintenance), s.Services, hedgeDelay, requestSlice, func(ctx context.Context) (*servedView, error) {
+		if !f.reserveHedge() {
+			return nil, overload.ErrShed
+		}
+		return bypassOwner(ctx)
+	})
 	if err != nil {
 		return nil, err
 	}
 	view.sequence, view.receivedAt = max(view.sequence, freshness.Sequence), time.Now()
 	return f.storeView(view), nil
+}
+
+// reserveHedge reports whether this replica's share of the downloads of the head allows another.
+func (f *follower) reserveHedge() bool {
+	replicaCount := 0
+	for _, slice := range f.server.sliceMaps.getMap(f.start).Slices {
+		replicaCount += len(slice.Units)
+	}
+	now, dueAt := f.server.store.GetUptime(), f.nextHedgeAt.Load()
+	return int64(now) >= dueAt && f.nextHedgeAt.CompareAndSwap(dueAt, int64(now+policy.GetHeadHedgeInterval(int(f.headSize.Load()), replicaCount)))
 }
 
 // storeView returns the higher revision with the later sequence of view and f.latest, as delivery.SelectLaterView does.
