@@ -92,6 +92,9 @@ func CheckDatabaseExists(ctx context.Context, client *storeio.Client) (bool, err
 	if errors.Is(err, failure.ErrDatabaseNotFound) {
 		return false, nil
 	}
+	if errors.Is(err, context.DeadlineExceeded) { // The caller's context may not have ended, so nothing else classifies it.
+		err = fmt.Errorf("%w: %w", failure.ErrRetryable, err)
+	}
 	return err == nil, err
 }
 
