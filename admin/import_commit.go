@@ -210,7 +210,8 @@ func (c *committer) writeRecords(batch *jobs.Batch, job *jobs.Job, records []tre
 	if check.states, err = batch.CheckCutoff(readContext, changes); err != nil {
 		return err
 	}
-	if check.holders, err = jobs.ReadHolders(batch.Run, job.ID, listKeys(records)); err != nil {
+	keys := listKeys(records)
+	if check.holders, err = jobs.ReadHolders(batch.Run, job.ID, keys); err != nil {
 		return err
 	}
 	records, keptCount, err := check.selectWrites(records)
@@ -221,10 +222,14 @@ func (c *committer) writeRecords(batch *jobs.Batch, job *jobs.Job, records []tre
 		return err
 	}
 	batch.LogVersions(!slices.ContainsFunc(check.states, func(state jobs.KeyState) bool { return !state.Stored.IsTombstone() || state.HasOwnVersion }))
+	var insertedKeys []string
 	for _, record := range records {
 		batch.Transaction.AddWrite(newImportWrite(&record))
+		if index, _ := slices.BinarySearch(keys, record.Key); !record.IsTombstone() && check.states[index].Stored.IsTombstone() {
+			insertedKeys = append(insertedKeys, record.Key)
+		}
 	}
-	return batch.AddKeptCount(keptCount)
+	return cmp.Or(transfer.MarkReturnedEvents(batch, insertedKeys), batch.AddKeptCount(keptCount))
 }
 
 func newImportWrite(record *tree.Entry) head.Write {

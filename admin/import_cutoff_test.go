@@ -112,3 +112,18 @@ func TestUnfinishedImportProtectsReplacedValues(t *testing.T) {
 		}
 	})
 }
+
+func TestConsumerIsRefusedAfterImportWritesBehindItsPosition(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		store, source := memstore.NewStore(), openDatabase(t, memstore.NewStore())
+		db := openDatabase(t, store)
+		appendEvent(t, source)
+		input := formatLines(4000, "imported") + strings.SplitAfter(getRecordLines(exportDatabase(t, source, admin.ExportOptions{})), "\n")[0]
+		interruptImport(t, store, admin.ImportOptions{JobID: "import"}, input)
+		time.Sleep(time.Second)
+		query := ledger.Query{Prefix: "log/", After: appendEvent(t, db)}
+		mustSucceed(t, getError(db.GetRange(t.Context(), query)))
+		mustSucceed(t, importFiles(t.Context(), store, admin.ImportOptions{JobID: "import"}, input))
+		requireError(t, "the listing after the append", getError(db.GetRange(t.Context(), query)), ledger.ErrHistoryUnavailable)
+	})
+}

@@ -43,7 +43,14 @@ func (r streamReader) checkPosition(ctx context.Context, scan Scan) error {
 		return newSkippedAppendsError(timestamp)
 	}
 	value, hasValue, err := r.findValue(ctx, position)
-	if err != nil || hasValue && isOriginalEvent(&value) {
+	if err != nil {
+		return err
+	}
+	if hasValue && isOriginalEvent(&value) {
+		returns, err := r.findReturnMarkers(ctx, position)
+		if err == nil && returns.GapTimestamp > scan.AcknowledgedGapTimestamp {
+			err = newSkippedAppendsError(timestamp)
+		}
 		return err
 	}
 	if !hasValue {
@@ -62,7 +69,7 @@ func (r streamReader) checkPosition(ctx context.Context, scan Scan) error {
 }
 
 func newSkippedAppendsError(timestamp uint64) error {
-	return fmt.Errorf("%w: appends after the position at timestamp %d have been removed; list again without After", failure.ErrHistoryUnavailable, timestamp)
+	return fmt.Errorf("%w: appends after the position at timestamp %d have been removed, or a job has written earlier ones; list again without After", failure.ErrHistoryUnavailable, timestamp)
 }
 
 // precedesErasedRange reports whether an erasure has started between position and a later append. Versions up to 0.5 have left no marker there.
@@ -84,7 +91,7 @@ func (r streamReader) findValue(ctx context.Context, position string) (value tre
 	return value, !value.IsTombstone(), err
 }
 
-// isOriginalEvent reports whether value is the version that appended an event to a log. Those expire oldest first, so no gap follows it.
+// isOriginalEvent reports whether value is the version that appended an event to a log. Those expire oldest first, so no gap but a return marker follows it.
 func isOriginalEvent(value *tree.Entry) bool {
 	prefix, timestamp, _ := head.ParseAppendKey(value.Key)
 	return timestamp == value.Timestamp && strings.HasPrefix(prefix, keyrange.TableNamespace)
@@ -180,8 +187,31 @@ func (r streamReader) findLaterGaps(ctx context.Context, position string, isDele
 	return later, expiryTimestamp, err
 }
 
+// findReturnMarkers describes the return markers above position. They are deletions, so it reads no current event.
+func (r streamReader) findReturnMarkers(ctx context.Context, position string) (returns streams.Summary, _ error) {
+	prefix, timestamp, _ := head.ParseAppendKey(position)
+	bound := r.pin.view.GetExpiryBound()
+	if timestamp > bound {
+		return returns, nil
+	}
+	keys := keyrange.Range{Start: keyrange.ForKey(position).End, End: streams.GetFirstPosition(prefix, bound+1)}
+	err := r.visitTrees(ctx, keys, keyrange.Range{Start: keys.Start, End: keys.Start}, 0, func(version tree.Entry) bool {
+		if streams.IsReturnMarkerKey(version.Key) && r.includesVersion(&version) {
+			returns.AddVersion(version)
+		}
+		return true
+	})
+	returns.FinishKey()
+	return returns, err
+}
+
 // visitVersions passes the stored and the committed versions of the stream of keys to visit, by key and then oldest first, until that returns false.
 func (r streamReader) visitVersions(ctx context.Context, keys keyrange.Range, expectedCount int, visit func(tree.Entry) bool) error {
+	return r.visitTrees(ctx, keys, keys, expectedCount, visit)
+}
+
+// visitTrees is visitVersions that omits the stored current values outside liveKeys.
+func (r streamReader) visitTrees(ctx context.Context, keys, liveKeys keyrange.Range, expectedCount int, visit func(tree.Entry) bool) error {
 	if keys.IsEmpty() {
 		return nil
 	}
@@ -190,7 +220,7 @@ func (r streamReader) visitVersions(ctx context.Context, keys keyrange.Range, ex
 	if err != nil {
 		return err
 	}
-	sources := newVersionMerger(ctx, s.reader.Partitions.Objects, partition.Segment{Keys: keys, View: r.pin.view}, head.GetHistoryRange(keys), tree.ScanOptions{ExpectedCount: expectedCount})
+	sources := newVersionMerger(ctx, s.reader.Partitions.Objects, partition.Segment{Keys: liveKeys, View: r.pin.view}, head.GetHistoryRange(keys), tree.ScanOptions{ExpectedCount: expectedCount})
 	defer sources.closeScanners()
 	sources.addEntries(committed)
 	walk := &versionWalk{rangeWalk: rangeWalk{
@@ -203,21 +233,33 @@ func (r streamReader) visitVersions(ctx context.Context, keys keyrange.Range, ex
 // gapAcknowledger implements Scan.AcknowledgesGaps for the entries of one pin, in scan order.
 type gapAcknowledger struct {
 	streamReader
-	// later describes the gaps above the first imported event of the stream with prefix.
+	// imported describes the gaps above the first imported event of a stream, and original the return markers above its first original one.
+	imported, original laterGaps
+}
+
+type laterGaps struct {
 	prefix string
-	later  streams.Summary
+	streams.Summary
 }
 
 func (a *gapAcknowledger) setGapTimestamp(ctx context.Context, event *tree.Entry) (err error) {
-	if event.EndTimestamp = 0; isOriginalEvent(event) || streams.GetPosition(event.Key) == "" {
+	prefix, timestamp, isAppend := head.ParseAppendKey(event.Key)
+	event.EndTimestamp = 0
+	later := &a.imported
+	switch {
+	case !isAppend:
 		return nil
+	case isOriginalEvent(event):
+		if later = &a.original; prefix != later.prefix && timestamp <= a.pin.view.GetExpiryBound() {
+			later.prefix = prefix
+			later.Summary, err = a.findReturnMarkers(ctx, event.Key)
+		}
+	case prefix != later.prefix:
+		later.prefix = prefix
+		later.Summary, _, err = a.findLaterGaps(ctx, event.Key, false)
 	}
-	if prefix := streams.GetPrefix(event.Key); prefix != a.prefix {
-		a.prefix = prefix
-		a.later, _, err = a.findLaterGaps(ctx, event.Key, false)
-	}
-	if event.Key < a.later.Gap {
-		event.EndTimestamp = a.later.GapTimestamp
+	if prefix == later.prefix && event.Key < later.Gap {
+		event.EndTimestamp = later.GapTimestamp
 	}
 	return err
 }

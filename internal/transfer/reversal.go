@@ -62,13 +62,20 @@ func (c *Cancellation) RevertMarkers(ctx context.Context) error {
 func RevertKeys(ctx context.Context, job *jobs.Job, changes []jobs.Change, writes []head.Write) error {
 	_, err := job.RunBatch(ctx, func(batch *jobs.Batch) error {
 		states, err := batch.CheckCutoff(read.WithoutValues(batch.Context), changes)
-		for index := range states {
-			if states[index].IsWritable() {
-				batch.Transaction.AddWrite(writes[index])
+		if err != nil {
+			return err
+		}
+		var insertedKeys []string
+		for index, write := range writes {
+			if !states[index].IsWritable() {
+				continue
+			}
+			if batch.Transaction.AddWrite(write); write.Operation == head.OperationPut && states[index].Stored.IsTombstone() {
+				insertedKeys = append(insertedKeys, write.Key)
 			}
 		}
 		batch.LogVersions(false)
-		return err
+		return MarkReturnedEvents(batch, insertedKeys)
 	})
 	return err
 }

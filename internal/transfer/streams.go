@@ -134,11 +134,12 @@ func (s *StreamImport) findGap(prefix string, stored *streams.Summary, view *par
 }
 
 // ListGapReversals returns the writes that give the markers in keys, as they are at timestamp, their state at earlierTimestamp.
+// It leaves the return markers, because the events that they have announced may stay.
 func ListGapReversals(ctx context.Context, reader read.Reader, keys keyrange.Set, earlierTimestamp, timestamp uint64) (writes []head.Write, err error) {
 	current := map[string]tree.Entry{}
 	for _, part := range keys {
 		_, _, err := reader.ScanVersionsAfter(read.WithoutValues(ctx), part, earlierTimestamp, max(earlierTimestamp, timestamp), func(version tree.Entry) bool {
-			if streams.IsMarkerKey(version.Key) {
+			if streams.IsMarkerKey(version.Key) && !streams.IsReturnMarkerKey(version.Key) {
 				current[version.Key] = version
 			}
 			return true

@@ -45,8 +45,8 @@ func (t *Transaction) getEarlierWrites(key string) []head.Write {
 	return writes
 }
 
-// getStoredRange returns the committed entries of scan outside the ranges that the transaction has deleted.
-func (t *Transaction) getStoredRange(ctx context.Context, scan read.Scan) (entries []tree.Entry, err error) {
+// GetStoredRange returns the committed entries of scan outside the ranges that the transaction has deleted.
+func (t *Transaction) GetStoredRange(ctx context.Context, scan read.Scan) (entries []tree.Entry, err error) {
 	if len(t.deletedRanges) == 0 {
 		return t.readRange(ctx, scan)
 	}

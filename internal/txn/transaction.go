@@ -329,7 +329,7 @@ func (t *Transaction) GetRange(ctx context.Context, scan read.Scan) ([]tree.Entr
 	if limit > 0 {
 		scan.Limit += len(writtenKeys) // Each own write can remove one entry.
 	}
-	entries, err := t.getStoredRange(ctx, scan)
+	entries, err := t.GetStoredRange(ctx, scan)
 	if err != nil || len(writtenKeys) == 0 {
 		return entries, err
 	}

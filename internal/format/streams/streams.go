@@ -7,12 +7,14 @@
 //
 // A gap is the tombstone of an append that has expired or awaits its erasure, unless a value follows it. So is a marker:
 // the tombstone with which an import records a gap of another database. Trimming and exports keep the last gap of each stream.
+// A return marker is the marker with which a job records that it has written events below a position that a consumer may have.
 //
 // An application may choose a key that has the shape of a marker's. A marker's key never has a value, so a tombstone is
 // a marker, or the deletion that cancels one, only if no value of its key precedes it.
 package streams
 
 import (
+	"encoding/hex"
 	"strings"
 
 	"github.com/nuvola-fleet/ledger/internal/format/head"
@@ -30,6 +32,20 @@ const (
 
 // GetMarkerKey returns the key of the marker of position.
 func GetMarkerKey(position string) string { return replaceDigit(position, eventDigits, markerDigits) }
+
+// returnTag starts the transaction ID in the position of a return marker, which so follows the events of its timestamp.
+const returnTag = "\xff\xff\xff\xff"
+
+// GetReturnMarkerKey returns the key of the return marker that transaction writes above the events of prefix up to timestamp.
+func GetReturnMarkerKey(prefix string, timestamp uint64, transaction tree.TransactionID) string {
+	copy(transaction[:], returnTag)
+	return GetMarkerKey(head.GetAppendKey(prefix, timestamp, transaction, 0))
+}
+
+// IsReturnMarkerKey reports whether key can be a result of GetReturnMarkerKey.
+func IsReturnMarkerKey(key string) bool {
+	return IsMarkerKey(key) && strings.HasPrefix(key[len(key)-sequenceSize-hex.EncodedLen(len(tree.TransactionID{})):], hex.EncodeToString([]byte(returnTag)))
+}
 
 // GetPosition returns the position of the event or marker with key, or "" if key is neither.
 func GetPosition(key string) string {

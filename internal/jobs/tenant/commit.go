@@ -52,6 +52,7 @@ func (w *ParentWriter) writeChanges(batch *jobs.Batch, changes []tableChange) (w
 		return 0, err
 	}
 	state, isInsertion := indexing.GetRunState(batch.Run), true
+	var insertedKeys []string
 	for position, change := range changes {
 		if isWritten, err := w.isChangeWritten(&change.ParentRecord, &keyStates[position]); err != nil {
 			return 0, err
@@ -59,6 +60,9 @@ func (w *ParentWriter) writeChanges(batch *jobs.Batch, changes []tableChange) (w
 			continue
 		}
 		writeCount, isInsertion = writeCount+1, isInsertion && keyStates[position].Stored.IsTombstone()
+		if keyStates[position].Stored.IsTombstone() && w.Parent.GetLogKeys().ContainsKey(change.Key) {
+			insertedKeys = append(insertedKeys, change.Key)
+		}
 		write := transfer.NewWrite(&change.Entry)
 		if change.table == nil {
 			state.Transaction.AddWrite(write)
@@ -73,7 +77,7 @@ func (w *ParentWriter) writeChanges(batch *jobs.Batch, changes []tableChange) (w
 	if writeCount > 0 {
 		batch.LogVersions(isInsertion)
 	}
-	return writeCount, nil
+	return writeCount, transfer.MarkReturnedEvents(batch, insertedKeys)
 }
 
 // isChangeWritten returns ErrParentChanged if the job would have to replace a later commit. A cancellation skips such a key.

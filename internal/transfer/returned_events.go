@@ -1,0 +1,140 @@
+package transfer
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"slices"
+	"sync"
+
+	"github.com/nuvola-fleet/ledger/internal/base/background"
+	"github.com/nuvola-fleet/ledger/internal/format/head"
+	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
+	"github.com/nuvola-fleet/ledger/internal/format/streams"
+	"github.com/nuvola-fleet/ledger/internal/format/tree"
+	"github.com/nuvola-fleet/ledger/internal/jobs"
+	"github.com/nuvola-fleet/ledger/internal/read"
+)
+
+// An import, a restore or a cancellation writes events at their old positions. A consumer may have passed such a
+// position if a later event of its stream was written while it had no value. The batch then also writes a return marker.
+
+// absence is a period in which a position of the stream with prefix had no value. Both timestamps are exclusive.
+type absence struct {
+	prefix                       string
+	startTimestamp, endTimestamp uint64
+}
+
+// MarkReturnedEvents must be called in each batch that writes records. insertedKeys ascend, and are the keys without a value to which it gives one.
+func MarkReturnedEvents(batch *jobs.Batch, insertedKeys []string) error {
+	var positions []string
+	var tails []keyrange.Range
+	for _, key := range insertedKeys {
+		if streams.GetPosition(key) == key {
+			positions, tails = append(positions, key), append(tails, keyrange.Range{Start: key, End: streams.GetKeys(streams.GetPrefix(key)).End})
+		}
+	}
+	if len(positions) == 0 {
+		return nil
+	}
+	keys := keyrange.NewSet(tails...)
+	if err := readLastEvents(batch, keys); err != nil {
+		return err
+	}
+	reader, ctx := batch.Engine.GetReader(), read.WithoutValues(batch.Context)
+	reader.IgnoresFloors = true
+	timestamp, err := reader.FindLastCommit(ctx, keys)
+	if err != nil {
+		return err
+	}
+	history := eventHistory{reader, timestamp}
+	if hasValue, err := history.hasValue(ctx, keys.GetSpan(), absence{endTimestamp: timestamp + 1}); err != nil || !hasValue {
+		return err
+	}
+	passedPrefixes, err := history.findPassedStreams(ctx, positions)
+	for _, prefix := range passedPrefixes {
+		batch.Transaction.AddAuxiliaryWrite(head.Write{Operation: head.OperationExpire, Key: streams.GetReturnMarkerKey(prefix, timestamp, batch.Transaction.GetAttemptID())})
+	}
+	return err
+}
+
+// readLastEvents makes batch conflict with the appends to keys. One read suffices if none of them has a value.
+func readLastEvents(batch *jobs.Batch, keys keyrange.Set) error {
+	readLast := func(keys keyrange.Range) ([]tree.Entry, error) {
+		return batch.Transaction.GetStoredRange(batch.Context, read.Scan{Keys: keys, Reverse: true, Limit: 1, OmitsValues: true})
+	}
+	last, err := readLast(keys.GetSpan())
+	for index := 0; index < len(keys)-1 && len(last) > 0 && err == nil; index++ {
+		_, err = readLast(keys[index])
+	}
+	return err
+}
+
+// eventHistory reads the versions up to timestamp. A missing version can only add a marker.
+type eventHistory struct {
+	reader    read.Reader
+	timestamp uint64
+}
+
+// findPassedStreams returns the prefixes of the streams in which a consumer may have passed one of positions.
+func (h eventHistory) findPassedStreams(ctx context.Context, positions []string) ([]string, error) {
+	var mutex sync.Mutex
+	firstPositions := map[absence]string{}
+	err := background.RunParallel(ctx, len(positions), func(ctx context.Context, index int) error {
+		absences, err := h.listAbsences(ctx, positions[index])
+		mutex.Lock()
+		defer mutex.Unlock()
+		for _, period := range absences {
+			firstPositions[period] = min(cmp.Or(firstPositions[period], positions[index]), positions[index])
+		}
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	absences := slices.SortedFunc(maps.Keys(firstPositions), func(first, second absence) int {
+		return cmp.Or(cmp.Compare(first.prefix, second.prefix), cmp.Compare(first.startTimestamp, second.startTimestamp), cmp.Compare(first.endTimestamp, second.endTimestamp))
+	})
+	prefixes, err := background.MapParallel(ctx, len(absences), func(ctx context.Context, index int) (string, error) {
+		period := absences[index]
+		laterKeys := keyrange.Range{Start: keyrange.ForKey(firstPositions[period]).End, End: streams.GetKeys(period.prefix).End}
+		if isPassed, err := h.hasValue(ctx, laterKeys, period); err != nil || !isPassed {
+			return "", err
+		}
+		return period.prefix, nil
+	})
+	return slices.Compact(slices.DeleteFunc(prefixes, func(prefix string) bool { return prefix == "" })), err
+}
+
+// listAbsences omits the periods that start with a gap, which no consumer passes without an error.
+func (h eventHistory) listAbsences(ctx context.Context, position string) (absences []absence, _ error) {
+	current, isAbsent := absence{prefix: streams.GetPrefix(position)}, true
+	_, appendTimestamp, _ := head.ParseAppendKey(position)
+	_, err := h.reader.ScanVersions(ctx, keyrange.ForKey(position), h.timestamp, func(version tree.Entry) bool {
+		switch {
+		case streams.IsExpiry(&version) || head.IsErasureTombstone(&version):
+			isAbsent, current.startTimestamp = false, head.MaxTimestamp
+		case !version.IsTombstone():
+			if current.endTimestamp = version.Timestamp; isAbsent && version.Timestamp != appendTimestamp {
+				absences = append(absences, current)
+			}
+			isAbsent, current.startTimestamp = false, 0
+		case !isAbsent && current.startTimestamp == 0:
+			isAbsent, current.startTimestamp = true, version.Timestamp
+		}
+		return true
+	})
+	if current.endTimestamp = h.timestamp + 1; isAbsent {
+		absences = append(absences, current)
+	}
+	return absences, err
+}
+
+// hasValue reports whether one of keys has got a value during period. The scan skips the subtrees of other times.
+func (h eventHistory) hasValue(ctx context.Context, keys keyrange.Range, period absence) (hasValue bool, _ error) {
+	_, _, err := h.reader.ScanVersionsAfter(ctx, keys, period.startTimestamp, period.endTimestamp-1, func(version tree.Entry) bool {
+		hasValue = !version.IsTombstone() && version.Timestamp > period.startTimestamp
+		return !hasValue
+	})
+	return hasValue, err
+}
