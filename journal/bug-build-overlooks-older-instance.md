@@ -1,6 +1,6 @@
 # BuildIndex overlooks an older instance
 
-**Fixed for every instance that makes calls. For idle ones it is a [documented limit](../docs/limits.md#index-builds).**
+**Fixed for every instance that makes calls. For idle ones it is open.** `TestBuildWaitsForIdleOlderInstance` is an expected failure again, after a time in which it required the refusal.
 
 **Found by** an independent model-run test of the tables.
 

@@ -1,6 +1,6 @@
 # A changed index function admits a duplicate
 
-**Fixed for declared indexes. For functions it is a documented limit.**
+**Fixed for declared indexes. For functions it is open.**
 
 **Found by** an independent model-run test of the manual's caveats.
 
@@ -23,7 +23,7 @@ It would also miss what an older instance writes afterwards.
 **Rejected without a trial.** A hash of the machine code changes with the compiler, and misses the functions that it calls. Results for made-up records would run the
 application's function on values that it has never had, and existing indexes have none stored.
 
-**Tests.** `TestChangedFunctionAddsNoUniqueValue` and `TestChangedFunctionIsDetectedByRecordWithoutEntry`. `TestChangedFunctionIsDetectedByAnyRecord` was an expected failure.
+**Tests.** `TestChangedFunctionAddsNoUniqueValue` and `TestChangedFunctionIsDetectedByRecordWithoutEntry`. `TestChangedFunctionIsDetectedByAnyRecord` is an expected failure. For a while it was replaced by a test of `VerifyIndexes` alone.
 
 **Cost.** Once for each instance and unique index, a write takes three more range reads and reads up to 48 records. A table that already has a record of
 another function in the sample refuses new unique values until its index is rebuilt.

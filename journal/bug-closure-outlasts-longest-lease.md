@@ -16,3 +16,5 @@ A process that is paused for minutes in a closure, and then dies in its next run
 ## How it ended
 
 Not fixed. It is a [documented limit](../docs/limits.md#refusals-by-design), and its tests now require the refusal.
+
+**Status.** Open. `TestClosureAboveLongestLeaseCommitsBesideWriter` is an expected failure again, after a time in which it required the timeout.

@@ -53,3 +53,5 @@ in 4 s, where others have at most 3. It has not been traced, and can fail the la
 
 **After the fix.** That fleet answers at least 97% of the publishes 15 s after an overload with a store of 800 requests per second, and after a stall of the store or a restart with one of 900.
 At a steady 800 it answers at least 99.8%, with a p50 of 0.6 s. With 400, it answers about 75%, and at times a third. On one machine, 60 real instances answer all of 1,200 publishes and 16,000 reads per second, with a `publish` p99 of 625 ms, or 336 ms at half of that.
+
+**Status.** The recovery is fixed. That store-only mode needs more of the store than peer mode is open: `TestStoreOnlyModeHoldsLoadOfPeerMode` is an expected failure again, after a time in which it required the failures.

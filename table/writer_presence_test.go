@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/nuvola-fleet/ledger"
+	"github.com/nuvola-fleet/ledger/internal/lab/knownbug"
 	"github.com/nuvola-fleet/ledger/table"
 )
 
@@ -54,14 +55,20 @@ func TestBuildWaitsForOlderInstanceWithAnyKindOfCall(t *testing.T) {
 	}
 }
 
-// docs/limits.md: a build does not wait for an idle instance.
-func TestIdleOlderInstanceIsRefusedAfterBuild(t *testing.T) {
+// If the build overlooks the instance, that must at least write nothing without the index.
+func TestBuildWaitsForIdleOlderInstance(t *testing.T) {
 	runDeployment(t, 2, func(t *testing.T, d deployment) {
+		bug := knownbug.ExpectFailure(t, "build-overlooks-older-instance")
 		var older *ledger.DB
-		requireSuccess(t, buildBesideOlderInstance(t, d, func(_ context.Context, db *ledger.DB) error {
+		err := buildBesideOlderInstance(t, d, func(_ context.Context, db *ledger.DB) error {
 			older = db
 			return nil
-		}))
+		})
+		if err != nil {
+			requireError(t, err, table.ErrIndexNotReady)
+			return
+		}
+		bug.Errorf("BuildIndex has succeeded, expected it to wait for the older instance")
 		requireError(t, newSchema().putAgent(t, older, secondKey, agent{Name: "bob"}), table.ErrSchemaMismatch)
 		requireError(t, getError(newSchema().agents.LoadRecord(t.Context(), older, secondKey)), ledger.ErrNotFound)
 		newSchema("name").requireConsistentIndexes(t, d.openDatabase(), 1)

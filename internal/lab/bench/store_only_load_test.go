@@ -5,11 +5,13 @@ import (
 	"time"
 
 	"github.com/nuvola-fleet/ledger/internal/lab/bench/report"
+	"github.com/nuvola-fleet/ledger/internal/lab/knownbug"
 )
 
-// For the busiest org, peer mode needs about 200 requests per second, and store-only mode about 1,000. docs/limits.md states that.
-func TestStoreOnlyModeNeedsMoreStoreCapacityThanPeerMode(t *testing.T) {
+// For the busiest org, peer mode needs about 200 requests per second, and store-only mode about 1,000.
+func TestStoreOnlyModeHoldsLoadOfPeerMode(t *testing.T) {
 	t.Parallel()
+	bug := knownbug.ExpectFailure(t, "store-only-overload")
 	const peerRequestRate, storeOnlyRequestRate = 400, 1000
 	runLoad := func(usesPeers bool, requestRate float64, laterPhases ...string) []report.PhaseReport {
 		options := *NewOptions()
@@ -27,8 +29,11 @@ func TestStoreOnlyModeNeedsMoreStoreCapacityThanPeerMode(t *testing.T) {
 	// The calls in flight fail together, so the ratio of a few seconds has a long tail: see journal/continuous-integration.md.
 	phases := runLoad(false, peerRequestRate, "20s")
 	first, later := phases[0].Operations["publish"], phases[1].Operations["publish"]
-	if first.SuccessRatio < 0.4 || first.SuccessRatio >= 0.999 {
-		t.Errorf("publish beyond the capacity, for 4 s: successRatio=%g errors=%v, expected at least 0.4 and less than 0.999", first.SuccessRatio, first.Errors)
+	if first.SuccessRatio < 0.999 {
+		bug.Errorf("publish: successRatio=%g errors=%v, expected at least 0.999", first.SuccessRatio, first.Errors)
+	}
+	if first.SuccessRatio < 0.4 {
+		t.Errorf("publish beyond the capacity, for 4 s: successRatio=%g errors=%v, expected at least 0.4", first.SuccessRatio, first.Errors)
 	}
 	if ratio := (first.SuccessRatio*float64(first.Count) + later.SuccessRatio*float64(later.Count)) / float64(first.Count+later.Count); ratio < 0.55 {
 		t.Errorf("publish beyond the capacity, for 24 s: successRatio=%g errors=%v and %v, expected at least 0.55", ratio, first.Errors, later.Errors)

@@ -148,7 +148,7 @@ func (c *checker) checkStatuses() {
 		c.operationsByID[request.ID] = operation
 		c.report.Counters[string(request.Kind)+"/"+string(response.Status)]++
 		switch {
-		case response.Status == StatusUnexpectedError:
+		case response.Status == StatusUnexpectedError, response.Status == StatusHistoryUnavailable && !c.hasEarlierIndexDrop(operation):
 			c.addViolation(RuleError, listOperations(operation), "%s failed: %s", request.Kind, response.Error)
 		case request.IsRequired && !response.Status.IsAnswer():
 			c.addViolation(RuleProgress, listOperations(operation), "%s has status %s after %v without faults: %s",
@@ -159,9 +159,16 @@ func (c *checker) checkStatuses() {
 	}
 }
 
+// hasEarlierIndexDrop reports whether a drop of the index that listing reads has begun before its end.
+func (c *checker) hasEarlierIndexDrop(listing *Operation) bool {
+	return slices.ContainsFunc(c.operations, func(drop *Operation) bool {
+		return drop.Request.Kind == KindDropIndex && drop.Start <= listing.End && drop.Request.Steps[0].Query.Index == listing.Request.Steps[0].Query.Index
+	})
+}
+
 // IsAnswer reports whether the call ran to its end, so that a retry is pointless.
 func (s Status) IsAnswer() bool {
-	return slices.Contains([]Status{StatusOK, StatusClosureError, StatusConditionFailed, StatusDuplicate, StatusSchemaError, StatusKeyReused, StatusEarlierCallFailed}, s)
+	return slices.Contains([]Status{StatusOK, StatusClosureError, StatusConditionFailed, StatusDuplicate, StatusSchemaError, StatusHistoryUnavailable, StatusKeyReused, StatusEarlierCallFailed}, s)
 }
 
 // loadFinalHistories reports whether every written key has a well-formed final history.

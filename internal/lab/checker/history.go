@@ -227,6 +227,8 @@ const (
 	StatusDuplicate Status = "duplicate"
 	// StatusSchemaError is an online index that is not ready, or that the caller does not declare.
 	StatusSchemaError Status = "schema_error"
+	// StatusHistoryUnavailable is a continued listing of an online index whose snapshot is gone. Only a drop of that index explains it.
+	StatusHistoryUnavailable Status = "history_unavailable"
 	// StatusKeyReused means that the idempotency key has committed with another digest.
 	StatusKeyReused Status = "key_reused"
 	// StatusEarlierCallFailed means that a final failure has used up the idempotency key.

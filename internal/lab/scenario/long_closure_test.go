@@ -2,13 +2,16 @@ package scenario_test
 
 import (
 	"context"
+	"errors"
 	"testing"
 	"time"
 
 	"github.com/nuvola-fleet/ledger"
+	"github.com/nuvola-fleet/ledger/internal/lab/knownbug"
 )
 
-func TestClosureAboveLongestLeaseTimesOutBesideWriter(t *testing.T) {
+func TestClosureAboveLongestLeaseCommitsBesideWriter(t *testing.T) {
+	bug := knownbug.ExpectFailure(t, "closure-outlasts-longest-lease")
 	const duration, maxRunCount = 25 * time.Second, 10
 	runScenario(t, threePartitions, func(c *cluster) {
 		slow, adder, result := c.openInstance(), c.openInstance(), make(chan error, 1)
@@ -24,7 +27,11 @@ func TestClosureAboveLongestLeaseTimesOutBesideWriter(t *testing.T) {
 		for ; len(result) == 0; time.Sleep(time.Second) {
 			adder.commitTransaction(incrementValues("b"))
 		}
-		requireErrorIs(c.t, <-result, ledger.ErrRetryable)
-		c.operator.requireValues("a=" + absent)
+		if err := <-result; errors.Is(err, ledger.ErrRetryable) {
+			bug.Errorf("err=%v, expected a commit within the time of %d runs", err, maxRunCount)
+			c.operator.requireValues("a=" + absent)
+		} else {
+			requireNoError(c.t, err)
+		}
 	})
 }

@@ -64,6 +64,8 @@ func ExecuteRequest(ctx context.Context, store objectstore.Store, db *ledger.DB,
 		describeUniquenessError(&response, uniqueness)
 	case e.isExpectedSchemaError(err):
 		response.Status = checker.StatusSchemaError
+	case errors.Is(err, ledger.ErrHistoryUnavailable) && request.Continuation != "" && len(request.Steps) > 0 && request.Steps[0].Query.Index.IsOnline():
+		response.Status = checker.StatusHistoryUnavailable
 	case errors.Is(err, ledger.ErrIdempotencyKeyReused):
 		response.Status = checker.StatusKeyReused
 	case errors.Is(err, ledger.ErrEarlierCallFailed):

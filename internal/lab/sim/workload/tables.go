@@ -153,7 +153,7 @@ func (e *execution) isExpectedSchemaError(err error) bool {
 	for _, step := range e.request.Steps {
 		usesOnlineIndex = usesOnlineIndex || step.Query.Index.IsOnline()
 	}
-	isOutdatedCursor := e.request.Continuation != "" && (errors.Is(err, ledger.ErrInvalidArgument) || errors.Is(err, ledger.ErrHistoryUnavailable))
+	isOutdatedCursor := e.request.Continuation != "" && errors.Is(err, ledger.ErrInvalidArgument)
 	return usesOnlineIndex && (errors.Is(err, table.ErrIndexNotReady) || isOutdatedCursor) ||
 		e.request.HasOldSchema && errors.Is(err, table.ErrSchemaMismatch)
 }
