@@ -29,7 +29,7 @@ const (
 	kindHardState      = 'h' // shard: Raft's term, vote and commit index
 	kindInstalledBody  = 'i' // shard, index: a body received during catch-up
 	kindIdentity       = 'n' // the node's Identity
-	kindSyncCounts     = 'q' // the node's SyncCounts
+	kindSyncCounts     = 'r' // the node's SyncCounts
 	kindAppliedState   = 's' // shard: usage and the last applied entry
 	kindVersion        = 'v' // shard, name: an object's Version
 	kindSequenceNumber = 'w' // number: empty; see commitBatch
@@ -46,9 +46,26 @@ type Identity struct {
 	FounderIDs []uint64
 }
 
-// SyncCounts maps a MemberID to the number of log syncs that this node knows the
-// member to have completed. It exposes a disk that was restored from a copy.
-type SyncCounts map[uint64]uint64
+// ReplicaID identifies the replica of one shard on one member.
+type ReplicaID struct {
+	Shard    int
+	MemberID uint64
+}
+
+// MarshalText implements encoding.TextMarshaler.
+func (id ReplicaID) MarshalText() ([]byte, error) {
+	return fmt.Appendf(nil, "%d/%d", id.Shard, id.MemberID), nil
+}
+
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (id *ReplicaID) UnmarshalText(text []byte) error {
+	_, err := fmt.Sscanf(string(text), "%d/%d", &id.Shard, &id.MemberID)
+	return err
+}
+
+// SyncCounts has the number of log syncs that this node knows each replica
+// to have completed. It exposes a disk that was restored from a copy.
+type SyncCounts map[ReplicaID]uint64
 
 // Disk is a node's database.
 type Disk struct {
@@ -95,19 +112,24 @@ func openDisk(directory string, options *pebble.Options) (*Disk, error) {
 			TargetGarbageRatio:    0.3,
 		}
 	}
-	database, err := pebble.Open(directory, options)
-	if errors.Is(err, syscall.EAGAIN) {
+	if err := verifyFiles(directory, options); errors.Is(err, syscall.EAGAIN) {
 		return nil, fmt.Errorf("data directory %q is in use by another process", directory)
+	} else if err != nil {
+		return nil, newVerificationError(directory, err)
 	}
+	database, err := pebble.Open(directory, options)
 	if err != nil {
 		return nil, fmt.Errorf("open data directory %q: %w", directory, err)
 	}
 	disk := &Disk{database: database, cache: NewObjectCache(cacheSize)}
 	if err := disk.loadSequenceNumber(); err != nil {
-		return nil, errors.Join(fmt.Errorf("verify data directory %q: %w; in a cluster of 3 or more, start the node on an empty directory",
-			directory, err), database.Close())
+		return nil, errors.Join(newVerificationError(directory, err), database.Close())
 	}
 	return disk, nil
+}
+
+func newVerificationError(directory string, cause error) error {
+	return fmt.Errorf("verify data directory %q: %w; in a cluster of 3 or more, start the node on an empty directory", directory, cause)
 }
 
 // NewObjectCache returns a cache of objects by name that holds about maxBytes.

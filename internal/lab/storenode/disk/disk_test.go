@@ -129,7 +129,7 @@ func TestPowerLossKeepsSyncedLog(t *testing.T) {
 	requireNoError(t, shard.AppendLog(&raftpb.HardState{}, nil, replaced))
 	appendAndApply(t, shard, entries[:5])
 	requireNoError(t, shard.AppendLog(&raftpb.HardState{Term: new(uint64(2)), Vote: new(uint64(7))}, nil, entries[5:]))
-	requireNoError(t, shard.disk.SyncLogs(SyncCounts{1: 1}))
+	requireNoError(t, shard.disk.SyncLogs(SyncCounts{{MemberID: 1}: 1}))
 
 	recovered, state := openTestShard(t, fileSystem.CrashClone(vfs.CrashCloneCfg{}))
 	if len(state.Entries) != 15 || state.HardState.GetVote() != 7 || state.HardState.GetCommit() != entries[4].GetIndex() {

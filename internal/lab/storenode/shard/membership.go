@@ -21,8 +21,8 @@ import (
 //
 //   - An empty data directory gets a new random ID.
 //   - A directory that was restored from a copy gets one when a neighbor has
-//     received a higher sync count from that ID than the directory holds. A replica
-//     exchanges no Raft message before all nodes of its shard have answered; see mayExchange.
+//     received a higher sync count from one of its replicas than the directory holds. A replica
+//     exchanges no Raft message before all nodes of its shard have answered, so its count cannot rise earlier.
 //
 // Messages to an old ID are dropped. Each shard's leader removes the old ID, adds
 // the new one as a learner, and makes it a voter when it has caught up.
@@ -47,6 +47,8 @@ type neighbor struct {
 	isVerified atomic.Bool
 	// memberID is zero while the neighbor does not answer.
 	memberID atomic.Uint64
+	// epoch is from the latest answer.
+	epoch atomic.Uint64
 	// logPositions is from the first verified answer of the neighbor's latest member ID, or nil.
 	logPositions atomic.Pointer[map[int]logPosition]
 }
@@ -81,7 +83,6 @@ func (s *Store) loadIdentity() error {
 		return fmt.Errorf("data directory %q belongs to node %d of %d, not node %d of %d",
 			s.options.Directory, identity.NodeIndex, identity.NodeCount, nodeIndex, nodeCount)
 	}
-	s.syncCount.Store(s.syncCounts[identity.MemberID])
 	return s.saveIdentity(identity)
 }
 
@@ -112,13 +113,13 @@ func (s *Store) joinCluster(ctx context.Context) (disk.Identity, error) {
 	if err := s.saveIdentity(identity); err != nil {
 		return identity, err
 	}
-	startSyncCount, neighborNodes := s.syncCount.Load(), s.getNeighborNodes()
+	startCounts, neighborNodes := s.getSyncCounts(identity.MemberID), s.getNeighborNodes()
 	unasked, deadline := slices.Clone(neighborNodes), time.Now().Add(joinTimeout)
 	for attempt := 0; len(unasked) > 0 && attempt < int(neighborTimeout/joinPollInterval) && time.Now().Before(deadline); attempt++ {
 		isRestoredCopy := false
 		unasked = slices.DeleteFunc(unasked, func(nodeIndex int) bool {
 			answer := s.describeNode(ctx, nodeIndex, identity)
-			isRestoredCopy = isRestoredCopy || answer != nil && answer.CallerSyncCount > startSyncCount
+			isRestoredCopy = isRestoredCopy || answer != nil && answer.exposesCopy(startCounts)
 			return answer != nil
 		})
 		if isRestoredCopy {
@@ -132,7 +133,7 @@ func (s *Store) joinCluster(ctx context.Context) (disk.Identity, error) {
 		time.Sleep(joinPollInterval)
 	}
 	for _, nodeIndex := range neighborNodes {
-		go s.watchNeighbor(ctx, nodeIndex, identity, startSyncCount)
+		go s.watchNeighbor(ctx, nodeIndex, identity, startCounts)
 	}
 	return identity, nil
 }
@@ -161,7 +162,7 @@ func (s *Store) findFounders(ctx context.Context, identity disk.Identity) []uint
 func (s *Store) describeNode(ctx context.Context, nodeIndex int, caller disk.Identity) *description {
 	ctx, cancel := context.WithTimeout(ctx, neighborTimeout)
 	defer cancel()
-	answer, err := s.transport.CallNode(ctx, nodeIndex, peer.LaneCalls, &request{Describe: &describeRequest{CallerID: caller.MemberID}})
+	answer, err := s.transport.CallNode(ctx, nodeIndex, peer.LaneCalls, &request{Describe: &describeRequest{CallerID: caller.MemberID, ProcessID: s.processID}})
 	if err != nil {
 		return nil
 	}
@@ -187,14 +188,14 @@ func (s *Store) getNeighborNodes() []int {
 }
 
 // watchNeighbor verifies a neighbor, and then tracks its member ID.
-func (s *Store) watchNeighbor(ctx context.Context, nodeIndex int, identity disk.Identity, startSyncCount uint64) {
+func (s *Store) watchNeighbor(ctx context.Context, nodeIndex int, identity disk.Identity, startCounts map[int]uint64) {
 	neighbor := &s.neighbors[nodeIndex]
 	warning := time.AfterFunc(joinTimeout, func() {
 		slog.Warn("the replicas that share a shard with a peer wait for its first answer; start that peer",
 			"address", s.options.Addresses[nodeIndex])
 	})
 	defer warning.Stop()
-	// Once verifiedID is set, the neighbor receives sync counts above startSyncCount from this process.
+	// Once verifiedID is set, the neighbor receives sync counts above startCounts from this process.
 	var verifiedID uint64
 	for interval := time.Duration(0); sleepUntil(ctx, time.Now().Add(interval)) == nil; {
 		answer := s.describeNode(ctx, nodeIndex, identity)
@@ -207,7 +208,7 @@ func (s *Store) watchNeighbor(ctx context.Context, nodeIndex int, identity disk.
 			neighbor.memberID.Store(0)
 			slog.Error("peer's data directory belongs to another cluster", "address", s.options.Addresses[nodeIndex])
 			interval = neighborTimeout
-		case verifiedID == 0 && answer.CallerSyncCount > startSyncCount:
+		case verifiedID == 0 && answer.exposesCopy(startCounts):
 			identity.MemberID = generateMemberID(identity.NodeIndex)
 			s.reportFailure(errors.Join(
 				fmt.Errorf("%w: start the node again, and it rejoins as a new member", errRestoredCopy),
@@ -217,6 +218,7 @@ func (s *Store) watchNeighbor(ctx context.Context, nodeIndex int, identity disk.
 			neighbor.memberID.Store(0)
 			interval = joinPollInterval
 		default:
+			neighbor.epoch.Store(answer.Epoch)
 			if verifiedID != answer.Identity.MemberID {
 				verifiedID = answer.Identity.MemberID
 				neighbor.logPositions.Store(&answer.LogPositions)

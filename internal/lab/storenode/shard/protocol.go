@@ -12,7 +12,11 @@ import (
 // message carries one Raft message.
 type message struct {
 	Shard int
-	// SyncCount is the number of log syncs that the sender had completed.
+	// SenderID differs from the origin of Raft if that is forwarded.
+	SenderID uint64
+	// Epoch is the last description.Epoch that the sender has from the receiver.
+	Epoch uint64
+	// SyncCount is the number of log syncs that the sender's replica had completed.
 	SyncCount uint64
 	// ReadTerm is the sender's term if Raft is its own MsgReadIndex, which carries none.
 	ReadTerm uint64
@@ -79,13 +83,19 @@ type catchUpRequest struct {
 	Snapshot *raftMessage
 }
 
-type describeRequest struct{ CallerID uint64 }
+type describeRequest struct {
+	CallerID uint64
+	// ProcessID is random for each start of the caller.
+	ProcessID uint64
+}
 
 // description is a node's answer to a describeRequest.
 type description struct {
 	Identity disk.Identity
-	// CallerSyncCount is the highest SyncCount that the caller has ever sent.
-	CallerSyncCount uint64
+	// CallerSyncCounts has, by shard, the highest SyncCount that the caller has ever sent.
+	CallerSyncCounts map[int]uint64
+	// Epoch must be in each message of the caller; see Store.describeSelf.
+	Epoch uint64
 	// IsStarting means that the node has not opened all its replicas, so LogPositions is incomplete.
 	IsStarting   bool
 	LogPositions map[int]logPosition

@@ -42,6 +42,8 @@ type replica struct {
 	leaderID   atomic.Uint64
 	// isCurrent means that the last read barrier passed.
 	isCurrent atomic.Bool
+	// syncCount is the number of syncs of the replica's log under memberID.
+	syncCount atomic.Uint64
 	// hardState belongs to Store.appendLogs.
 	hardState *raftpb.HardState
 
@@ -50,6 +52,10 @@ type replica struct {
 	raft    *raft.RawNode
 	log     *memoryLog
 	backlog backlog
+	// ledTerms has the terms in which this process was the leader.
+	ledTerms map[uint64]bool
+	// receivedPosition is the end of the stored log, without the final entries of ledTerms.
+	receivedPosition logPosition
 	// lastAppends is indexed by node.
 	lastAppends map[int]sentAppend
 	// pendingApplyCount counts the messages in applyQueue or being applied.
@@ -106,8 +112,10 @@ func openReplica(store *Store, shard int, identity disk.Identity) (*replica, err
 		store: store, shard: shard, memberID: identity.MemberID, neighbors: neighbors, objects: objects,
 		applyQueue: newQueue[*raftpb.Message](), hardState: state.HardState,
 		raft: node, log: raftLog, lastID: rand.Uint64(), proposals: map[uint64]proposal{},
-		lastAppends: map[int]sentAppend{},
+		lastAppends: map[int]sentAppend{}, ledTerms: map[uint64]bool{},
 	}
+	opened.syncCount.Store(store.getSyncCounts(identity.MemberID)[shard])
+	opened.recordStoredLocked(state.Applied, state.Entries)
 	opened.backlog.appendEntries(state.Entries)
 	return opened, err
 }
@@ -120,6 +128,9 @@ func (r *replica) unlockAndDispatch() {
 	for r.raft.HasReady() {
 		ready := r.raft.Ready()
 		r.confirmBarriersLocked(ready.ReadStates)
+		if ready.SoftState != nil && ready.RaftState == raft.StateLeader {
+			r.ledTerms[r.raft.BasicStatus().GetTerm()] = true
+		}
 		if ready.SoftState != nil && r.leaderID.Swap(ready.Lead) != ready.Lead {
 			r.resendBarriersLocked(r.tickCount)
 		}
@@ -152,14 +163,12 @@ func (r *replica) routeMessageLocked(output *raftpb.Message) {
 	}
 }
 
-// newEnvelope leaves out the sync count of a forwarded message. The receiver would credit it
-// to the message's origin, which at its next start would take itself for a restored copy.
+// newEnvelope has the sync count of this replica, also if it only forwards output.
 func (r *replica) newEnvelope(output *raftpb.Message) *message {
-	envelope := &message{Shard: r.shard, Raft: raftMessage{output}}
-	if output.GetFrom() == r.memberID {
-		envelope.SyncCount = r.store.syncCount.Load()
+	return &message{
+		Shard: r.shard, SenderID: r.memberID, Epoch: r.store.neighbors[getNodeIndex(output.GetTo())].epoch.Load(),
+		SyncCount: r.syncCount.Load(), Raft: raftMessage{output},
 	}
-	return envelope
 }
 
 func (r *replica) sendMessageLocked(output *raftpb.Message) bool {

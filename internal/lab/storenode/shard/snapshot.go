@@ -80,7 +80,8 @@ func (r *replica) receiveSnapshot(step *catchUpRequest) (response, error) {
 	// Raft restores the snapshot's configuration at once, so no earlier change of
 	// configuration may still be waiting in applyQueue.
 	isAccepted := r.pendingApplyCount == 0 &&
-		step.MemberID == r.memberID && step.AfterIndex <= appliedIndex && r.store.isVerified(step.SenderID)
+		step.MemberID == r.memberID && step.AfterIndex <= appliedIndex && r.store.isVerified(step.SenderID) &&
+		r.mayExchange(&raftpb.Message{Type: raftpb.MsgSnap.Enum()})
 	if isAccepted && step.Snapshot != nil {
 		r.routeMessageLocked(step.Snapshot.content)
 	}

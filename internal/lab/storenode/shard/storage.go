@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"slices"
 	"sync"
 
 	"go.etcd.io/raft/v3"
@@ -90,9 +91,9 @@ func (s *Store) appendLogs() {
 }
 
 func (s *Store) writeTasks(tasks []appendTask) error {
-	needsSync := false
+	var written []*replica
 	s.health.startWrite()
-	defer func() { s.health.finishWrite(needsSync) }()
+	defer func() { s.health.finishWrite(len(written) > 0) }()
 	for _, task := range tasks {
 		replica, input, previous := task.replica, task.message, task.replica.hardState
 		if input.Term != nil {
@@ -100,23 +101,29 @@ func (s *Store) writeTasks(tasks []appendTask) error {
 		}
 		// A new commit index alone is saved with the next write.
 		if input.Snapshot != nil || raft.MustSync(replica.hardState, previous, len(input.Entries)) {
-			needsSync = true
+			if !slices.Contains(written, replica) {
+				written = append(written, replica)
+			}
 			if err := replica.objects.AppendLog(replica.hardState, input.GetSnapshot().GetMetadata(), input.Entries); err != nil {
 				return err
 			}
 		}
 	}
-	if !needsSync {
+	if len(written) == 0 {
 		return nil
 	}
 	s.mutex.Lock()
-	s.syncCounts[tasks[0].replica.memberID] = s.syncCount.Load() + 1
+	for _, r := range written {
+		s.syncCounts[disk.ReplicaID{Shard: r.shard, MemberID: r.memberID}] = r.syncCount.Load() + 1
+	}
 	counts := maps.Clone(s.syncCounts)
 	s.mutex.Unlock()
 	if err := s.disk.SyncLogs(counts); err != nil {
 		return err
 	}
-	s.syncCount.Add(1)
+	for _, r := range written {
+		r.syncCount.Add(1)
+	}
 	return nil
 }
 
@@ -134,6 +141,7 @@ func (r *replica) finishAppend(input *raftpb.Message) error {
 	if err := r.log.Append(input.Entries); err != nil {
 		return err
 	}
+	r.recordStoredLocked(input.GetSnapshot().GetMetadata(), input.Entries)
 	for _, output := range input.Responses {
 		r.routeMessageLocked(output)
 	}

@@ -10,6 +10,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"math/rand/v2"
 	"net/http"
 	"slices"
 	"sync"
@@ -71,8 +72,7 @@ type Store struct {
 	// retryingCounts is indexed by shard, and counts the requests whose first try has failed.
 	retryingCounts []*semaphore.Weighted
 	executingBytes *semaphore.Weighted
-	// syncCount is the number of log syncs in the life of the data directory.
-	syncCount atomic.Uint64
+	processID      uint64
 	// hasFounders means that the cluster has confirmed the node count, on which
 	// the shard of every name depends.
 	hasFounders atomic.Bool
@@ -82,6 +82,8 @@ type Store struct {
 	mutex      sync.Mutex
 	identity   disk.Identity
 	syncCounts disk.SyncCounts
+	// callers is indexed by member ID.
+	callers map[uint64]callerEpoch
 }
 
 // OpenStore opens the node's data directory. The Store refuses requests until
@@ -106,6 +108,8 @@ func OpenStore(options Options) (*Store, error) {
 		routedBytes:       make([]*semaphore.Weighted, nodeCount),
 		retryingCounts:    make([]*semaphore.Weighted, nodeCount),
 		executingBytes:    semaphore.NewWeighted(maxExecutingBytes),
+		processID:         rand.Uint64(),
+		callers:           map[uint64]callerEpoch{},
 		failures:          make(chan error, 1),
 	}
 	store.health = newHealthMonitor(options.NodeIndex, store.getNeighborNodes())
@@ -245,28 +249,16 @@ type peerHandler struct{ *Store }
 
 // HandleMessage implements peer.Handler.
 func (h peerHandler) HandleMessage(received *message) {
-	senderID := received.Raft.content.GetFrom()
 	replica := h.getReplica(received.Shard)
-	if replica == nil || !h.isVerified(senderID) {
-		return
+	if replica != nil && h.isVerified(received.Raft.content.GetFrom()) && h.recordMessage(received) {
+		replica.stepMessage(received.Raft.content, received.ReadTerm)
 	}
-	h.mutex.Lock()
-	h.syncCounts[senderID] = max(h.syncCounts[senderID], received.SyncCount)
-	h.mutex.Unlock()
-	replica.stepMessage(received.Raft.content, received.ReadTerm)
 }
 
 // HandleRequest implements peer.Handler.
 func (h peerHandler) HandleRequest(received *request) *response {
 	if received.Describe != nil {
-		replicas := h.getLocalReplicas()
-		positions := getLogPositions(replicas)
-		h.mutex.Lock()
-		defer h.mutex.Unlock()
-		return &response{Status: statusDone, Description: &description{
-			Identity: h.identity, CallerSyncCount: h.syncCounts[received.Describe.CallerID],
-			IsStarting: len(replicas) < len(h.getReplicaNodes(0)), LogPositions: positions,
-		}}
+		return &response{Status: statusDone, Description: h.describeSelf(received.Describe)}
 	}
 	if received.Probe != nil {
 		return &response{Status: statusDone, Probe: h.health.answerProbe(received.Probe)}
