@@ -47,13 +47,16 @@ type Version struct {
 // boundaries must be strictly ascending, and none may lie among the appends of a
 // prefix. statusPartitionCount is the initial count of dedicated status objects,
 // or 0 for the default.
+//
+// A partition starts at a random key just below its boundary, so that the name of its object confirms no guess of an
+// erased key. The keys in between have four consecutive bytes 0xff. GetPartitionRange returns the exact ranges.
 func NewLoadPlan(boundaries []string, statusPartitionCount int) (*LoadPlan, error) {
 	if statusPartitionCount < 0 || statusPartitionCount > maxStatusPartitionCount {
 		return nil, fmt.Errorf("%w: statusPartitionCount=%d is outside [0, %d]", ledger.ErrInvalidArgument, statusPartitionCount, maxStatusPartitionCount)
 	}
 	plan := &LoadPlan{StatusPartitionCount: cmp.Or(statusPartitionCount, bulk.DefaultStatusPartitionCount)}
-	config.NewConfig().FillRandom(plan.DatabaseID[:])
-	previous := ""
+	settings, previous := config.NewConfig(), ""
+	settings.FillRandom(plan.DatabaseID[:])
 	for _, boundary := range boundaries {
 		switch {
 		case boundary <= previous:
@@ -63,7 +66,13 @@ func NewLoadPlan(boundaries []string, statusPartitionCount int) (*LoadPlan, erro
 		case !head.IsValidSeparator(boundary):
 			return nil, fmt.Errorf("%w: boundary %q lies among the appends of a prefix", ledger.ErrInvalidArgument, boundary)
 		}
-		plan.Boundaries, previous = append(plan.Boundaries, []byte(boundary)), boundary
+		var salt [head.SaltSize]byte
+		settings.FillRandom(salt[:])
+		start := head.AddSalt(keyrange.UserNamespace+boundary, salt)[len(keyrange.UserNamespace):]
+		if start <= previous || start > boundary || !head.IsValidSeparator(start) {
+			start = boundary
+		}
+		plan.Boundaries, previous = append(plan.Boundaries, []byte(start)), boundary
 	}
 	return plan, nil
 }

@@ -160,13 +160,13 @@ func TestRestoreBeforeDropOfRecreatedTableNeedsExclusion(t *testing.T) {
 	})
 }
 
-func TestDropEndsEarlierFeedOfEveryParent(t *testing.T) {
+func TestDropEndsEarlierFeedOnlyOfParentWithRecords(t *testing.T) {
 	runDeployment(t, 1, func(t *testing.T, d deployment) {
 		ctx, db := t.Context(), d.openDatabase()
 		options := ledger.FeedOptions{Until: requireResult(commitWrites(t, db, putDraftAndTitles))(t).Timestamp}
 		requireSuccess(t, drafts.DropTable(ctx, db, jobtest.WithNewID()))
 		requireResult(collectRecords(titles.FollowChanges(ctx, db, table.Query{}, options)))(t)
-		requireError(t, getError(collectRecords(Orgs.FollowParent(ctx, db, "globex", options))), ledger.ErrHistoryUnavailable)
+		requireResult(collectRecords(Orgs.FollowParent(ctx, db, "globex", options)))(t)
 		requireError(t, getError(collectRecords(Orgs.FollowParent(ctx, db, "acme", options))), ledger.ErrHistoryUnavailable)
 	})
 }

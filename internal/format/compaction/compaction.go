@@ -52,6 +52,9 @@ func NewStep(h *head.Head) *Step {
 		}
 	} else {
 		s.purge, s.Result.PurgeNumber = h.Purges[index], uint64(index+1)
+		if h.RefusesRemoval(s.purge.Removal) {
+			s.purge.Ranges = nil // The step ends the purge.
+		}
 		for _, keys := range s.purge.Ranges {
 			addKeys(keys, s.purge.Cursor)
 		}

@@ -75,7 +75,7 @@ func (s *Step) removeCommitRecord(record *item, rewrite *tree.Rewrite) {
 	if record.Timestamp <= s.purge.MaxStatusTimestamp {
 		baseRevision, _ := head.ParseCommitRecordKey(record.Key)
 		rewrite.Removed = append(rewrite.Removed, record.Entry)
-		s.raiseFloor(head.HistoryFloor{StatusBound: baseRevision + 1})
+		s.raiseFloor(record.key, head.HistoryFloor{StatusBound: baseRevision + 1})
 	}
 }
 
@@ -87,7 +87,7 @@ func (s *Step) removeVersion(version, successor *item, rewrite *tree.Rewrite) er
 	}
 	if s.purge.Removal != head.RemovalNone {
 		rewrite.Removed = append(rewrite.Removed, version.Entry)
-		s.raiseFloor(head.HistoryFloor{Timestamp: endTimestamp, Revision: version.Revision})
+		s.raiseFloor(version.key, head.HistoryFloor{Timestamp: endTimestamp, Revision: version.Revision})
 	} else if stub := version.Entry; !stub.IsTombstone() {
 		stub.Value, stub.Flags = "", head.FlagErased
 		rewrite.Replacements = append(rewrite.Replacements, stub)
@@ -100,11 +100,14 @@ func (s *Step) removeVersion(version, successor *item, rewrite *tree.Rewrite) er
 	return err
 }
 
-func (s *Step) raiseFloor(floor head.HistoryFloor) {
+func (s *Step) raiseFloor(key string, floor head.HistoryFloor) {
 	if s.purge.OmitsFloor {
 		return
 	}
-	floor.Keys, floor.Pattern, floor.Removal = s.purge.Scope, s.purge.Pattern, s.purge.Removal
+	floor.Keys, floor.Pattern, floor.Removal = s.purge.GetFloorKeys(key), s.purge.Pattern, s.purge.Removal
+	if s.Result.Floor.Removal != head.RemovalNone {
+		floor.Keys = floor.Keys.ExtendRange(s.Result.Floor.Keys)
+	}
 	s.Result.Floor = floor.RaiseFloor(s.Result.Floor)
 }
 

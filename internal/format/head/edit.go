@@ -10,7 +10,7 @@ import (
 // applyEdit applies an InstallFlush, a Split or an Absorb and records its result.
 func (h *Head) applyEdit(r *Request, environment *Environment) (rejection Rejection) {
 	edit := r.Edit
-	if edit.Head != GetID(h.Keys.Start) || edit.TreeVersion != h.TreeVersion {
+	if edit.Head != GetID(h.Keys.Start) || edit.TreeVersion != h.TreeVersion || h.RefusesRemoval(edit.Compaction.Floor.Removal) {
 		rejection.Reason = ReasonTreeChanged
 	}
 	result := Result{RequestID: r.ID, BaseRevision: r.BaseRevision, Rejection: rejection}

@@ -90,9 +90,12 @@ const maxRestrictedFloorCount = 128
 // purge, although only its own head has lost versions. It stays on its side, up to a limit on the floors other than erasures:
 // each merge can add one for each policy, and limitFloors joins none of them.
 func mergeFloors(lower, upper HistoryFloors, boundary string) HistoryFloors {
-	restricted := HistoryFloors(nil).AddFloors(slices.Concat(
-		lower.restrictTrimmedFloors(keyrange.Range{End: boundary}, upper), upper.restrictTrimmedFloors(keyrange.Range{Start: boundary}, lower))...)
-	if len(restricted)-restricted.countErasures() > maxRestrictedFloorCount || hasSalt(boundary) { // No erasure removes the bound of a floor.
+	lowerKeys, upperKeys := keyrange.Range{End: boundary}, keyrange.Range{Start: boundary}
+	if prefix := cutApplicationBytes(boundary, maxSharedElementSize); prefix != boundary { // No erasure removes the bound of a floor.
+		lowerKeys.End, upperKeys.Start = keyrange.ForPrefix(prefix).End, prefix
+	}
+	restricted := HistoryFloors(nil).AddFloors(slices.Concat(lower.restrictTrimmedFloors(lowerKeys, upper), upper.restrictTrimmedFloors(upperKeys, lower))...)
+	if len(restricted)-restricted.countErasures() > maxRestrictedFloorCount {
 		return lower.AddFloors(upper...)
 	}
 	return restricted

@@ -1,6 +1,7 @@
 package head
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"math"
 	"slices"
@@ -17,7 +18,7 @@ import (
 const (
 	// fullFingerprint matches every key.
 	fullFingerprint = math.MaxUint64
-	// A head has up to maxFingerprintCount floors of erasures in one index.
+	// A head has up to maxFingerprintCount floors of one floorGroup.
 	maxFingerprintCount = 8
 )
 
@@ -74,6 +75,39 @@ func (p *Purge) SetEntryFingerprint() {
 	}
 }
 
+// GetFloorKeys returns the keys that the floor of p must cover once p has removed a version or a commit record of key.
+// The drop of a grouped table spares the parents without a record. The erasure of a unique value, which
+// has no fingerprint, spares the values with another first byte. That byte identifies nobody.
+func (p *Purge) GetFloorKeys(key string) keyrange.Range {
+	const tagAndFirstByteSize = 2
+	switch parentEnd, _ := findParentEnd(key); {
+	case p.Removal == RemovalDropped && p.Pattern.Infix != "":
+		return p.Scope.IntersectRange(keyrange.ForPrefix(key[:parentEnd]))
+	case p.Removal == RemovalErased && getFingerprint(p.Pattern) == fullFingerprint:
+		return p.Scope.IntersectRange(keyrange.ForPrefix(cutApplicationBytes(key, tagAndFirstByteSize)))
+	}
+	return p.Scope
+}
+
+// floorGroup identifies the floors that differ only in what they spare of one index, or of one dropped table.
+type floorGroup struct {
+	keys    keyrange.Range
+	pattern keyrange.Pattern
+}
+
+func (f HistoryFloor) findGroup() (_ floorGroup, isGrouped bool) {
+	if f.Removal == RemovalDropped && f.Pattern.Infix != "" {
+		return floorGroup{keyrange.ForPrefix(f.Keys.Start[:min(f.Pattern.Offset, uint64(len(f.Keys.Start)))]), f.Pattern}, true
+	}
+	if f.getFingerprint() == 0 {
+		return floorGroup{}, false
+	}
+	if index := keyrange.ForPrefix(CutIndexValue(f.Keys.Start)); strings.HasPrefix(f.Keys.Start, IndexEntryPrefix) && index.ContainsRange(f.Keys) {
+		return floorGroup{keys: index}, true
+	}
+	return floorGroup{keys: f.Keys}, true
+}
+
 // mayHideEntries reports false only if the fingerprint of f excludes all of keys.
 func (f HistoryFloor) mayHideEntries(keys keyrange.Range) bool {
 	fingerprint := f.getFingerprint()
@@ -108,7 +142,7 @@ func (floors HistoryFloors) markTrimmedAsErased(purge Purge, maxFloorCount int) 
 // hide the history of the keys between two policies. Their count follows that of the policies, tables and indexes.
 func (floors HistoryFloors) limitFloors(maxFloorCount int) HistoryFloors {
 	for {
-		first, second, found := floors.findOldestFingerprints()
+		first, second, found := floors.findOldestOfGroup()
 		if !found && floors.countErasures() <= maxFloorCount {
 			return floors
 		}
@@ -128,16 +162,18 @@ func (floors HistoryFloors) countErasures() (count int) {
 	return count
 }
 
-// findOldestFingerprints returns the two oldest floors of an index that has too many.
-func (floors HistoryFloors) findOldestFingerprints() (first, second int, found bool) {
-	indexesByKeys := map[keyrange.Range][]int{}
+// findOldestOfGroup returns the two oldest floors of a floorGroup that has too many, in the order of floors.
+func (floors HistoryFloors) findOldestOfGroup() (first, second int, found bool) {
+	indexesByGroup := map[floorGroup][]int{}
 	for index, floor := range floors {
-		if floor.getFingerprint() == 0 {
+		group, isGrouped := floor.findGroup()
+		if !isGrouped {
 			continue
 		}
-		indexesByKeys[floor.Keys] = append(indexesByKeys[floor.Keys], index)
-		if indexes := indexesByKeys[floor.Keys]; len(indexes) > maxFingerprintCount {
-			return indexes[0], indexes[1], true
+		indexesByGroup[group] = append(indexesByGroup[group], index)
+		if indexes := indexesByGroup[group]; len(indexes) > maxFingerprintCount {
+			slices.SortStableFunc(indexes, func(first, second int) int { return cmp.Compare(floors[first].Timestamp, floors[second].Timestamp) })
+			return min(indexes[0], indexes[1]), max(indexes[0], indexes[1]), true
 		}
 	}
 	return 0, 0, false
@@ -165,8 +201,10 @@ func (floors HistoryFloors) findClosestNeighbors() (first, second int) {
 // joinFloor returns a floor that covers the erasures f and other, and the keys between them.
 func (f HistoryFloor) joinFloor(other HistoryFloor) HistoryFloor {
 	joined := HistoryFloor{Keys: f.Keys.ExtendRange(other.Keys), Removal: RemovalJoined}.RaiseFloor(f).RaiseFloor(other)
-	if f.Keys == other.Keys && f.getFingerprint() != 0 && other.getFingerprint() != 0 {
-		joined.Removal, joined.Pattern.Offset = min(f.Removal, other.Removal), f.getFingerprint()|other.getFingerprint()
+	group, isGrouped := f.findGroup()
+	if otherGroup, isOtherGrouped := other.findGroup(); isGrouped && isOtherGrouped && group == otherGroup {
+		joined.Removal, joined.Pattern = min(f.Removal, other.Removal), f.Pattern
+		joined.Pattern.Offset |= other.getFingerprint()
 	} else {
 		joined.Pattern.Offset = fullFingerprint
 	}

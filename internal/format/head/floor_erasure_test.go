@@ -58,3 +58,32 @@ func TestFingerprintsAreBoundedAndHideEveryErasedEntry(t *testing.T) {
 		t.Fatalf("floorCount=%d, and the newest erasures affect %d of %d other values; expected at most %d and 2", len(floors), affectedCount, erasureCount, maxFingerprintCount)
 	}
 }
+
+func TestNarrowFloorsAreBoundedAndCoverTheirKeys(t *testing.T) {
+	const erasureCount = 100
+	values, err := tuple.NewCodec[string]()
+	if err != nil {
+		t.Fatal(err)
+	}
+	index, group := IndexEntryPrefix+values.EncodeKey("index ID"), groupPrefix+values.EncodeKey("orgs")+"\x15\x01"
+	infix := "r" + values.EncodeKey("members")
+	for suffix, purge := range map[string]Purge{
+		"":    {Scope: keyrange.ForPrefix(index), Pattern: keyrange.Pattern{Offset: fullFingerprint}, Removal: RemovalErased},
+		infix: {Scope: keyrange.ForPrefix(group), Pattern: keyrange.Pattern{Offset: uint64(len(group)), ElementCount: 1, Infix: infix}, Removal: RemovalDropped},
+	} {
+		getKey := func(number int) string {
+			return purge.Scope.Start + values.EncodeKey(string(rune('!'+number*37%erasureCount))+"name") + suffix
+		}
+		var floors HistoryFloors
+		for number := range erasureCount {
+			floor := HistoryFloor{Keys: purge.GetFloorKeys(getKey(number)), Pattern: purge.Pattern, Timestamp: uint64(number + 1), Removal: purge.Removal}
+			floors = floors.AddFloors(floor).limitFloors(maxFloorCount)
+		}
+		for number := range erasureCount {
+			timestamp, expected := floors.GetRemovalTimestamp(getKey(number), purge.Removal), uint64(number+1)
+			if timestamp < expected || timestamp > max(expected, erasureCount-maxFingerprintCount+1) || len(floors) > maxFingerprintCount {
+				t.Fatalf("removal=%d number=%d: timestamp=%d floorCount=%d, expected %d or that of the joined older floors", purge.Removal, number, timestamp, len(floors), expected)
+			}
+		}
+	}
+}

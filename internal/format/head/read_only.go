@@ -19,6 +19,11 @@ func (h *Contents) GetReadOnlyVersion() uint64 {
 // IsReadOnly reports whether h refuses new writes.
 func (h *Contents) IsReadOnly() bool { return h.GetReadOnlyVersion()%2 == 1 }
 
+// RefusesRemoval reports whether h keeps the versions that a purge with removal selects. A read-only database keeps its history.
+func (h *Contents) RefusesRemoval(removal Removal) bool {
+	return removal == RemovalTrimmed && h.IsReadOnly()
+}
+
 // ReadOnlySequenceKey selects the head that numbers the changes of the read-only state.
 const ReadOnlySequenceKey = keyrange.IdempotencyNamespace + readOnlySubject
 

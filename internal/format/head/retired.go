@@ -118,10 +118,6 @@ func AddSalt(separator string, salt [SaltSize]byte) string {
 	return separator[:last] + string([]byte{separator[last] - 1}) + saltMarker + string(salt[:])
 }
 
-func hasSalt(start string) bool {
-	return RemoveSalt(start) != start || strings.HasSuffix(start[:max(len(start)-SaltSize, 0)], "\x00\x00")
-}
-
 // RemoveSalt returns the separator of a start key, or a key that starts with it.
 func RemoveSalt(start string) string {
 	lower, isSalted := strings.CutSuffix(start[:max(len(start)-SaltSize, 0)], saltMarker)

@@ -72,6 +72,12 @@ func CutIdentifier(key string) string {
 	}
 }
 
+// cutApplicationBytes returns the part of key that ends byteCount bytes after findApplicationOffset.
+func cutApplicationBytes(key string, byteCount int) string {
+	offset, _ := findApplicationOffset(key)
+	return key[:min(offset+byteCount, len(key))]
+}
+
 // findApplicationOffset returns the length of the namespace, the schema names and the parent key in key.
 // hasElements means that tuple elements follow those. docs/internals/storage-format.md specifies the keys.
 func findApplicationOffset(key string) (offset int, hasElements bool) {

@@ -127,6 +127,9 @@ func (c *entryCollector) visitValues(ctx context.Context, keys keyrange.Range, v
 func (c *entryCollector) getMinErasureTimestamp() uint64 {
 	timestamp := c.minStubTimestamp
 	for _, floor := range c.floors {
+		if floor.Removal == head.RemovalJoined {
+			return 1 // It has only the timestamp of its latest erasure.
+		}
 		if floor.IsErasure() && floor.Timestamp != 0 {
 			timestamp = min(timestamp, floor.Timestamp)
 		}

@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/nuvola-fleet/ledger/internal/base/background"
+	"github.com/nuvola-fleet/ledger/internal/base/failure"
 	"github.com/nuvola-fleet/ledger/internal/conflict"
 	"github.com/nuvola-fleet/ledger/internal/engine"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
@@ -126,6 +127,9 @@ func (r Remover) runPurge(ctx context.Context, purge head.Purge) error {
 			view, code = result.View, result.Code
 		}
 		purged, err := jobs.WaitForMaintenance(ctx, r.partitions, view, key, func(current *partition.View) bool { return !current.Head.HasPurge(purge.ID) })
+		if err == nil && purged.RefusesRemoval(purge.Removal) {
+			return nil, failure.ErrReadOnly
+		}
 		last := purged
 		if err == nil && erasesKeys(purge) {
 			last, err = r.waitForOtherTasks(ctx, purged, part)

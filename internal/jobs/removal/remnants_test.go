@@ -1,6 +1,7 @@
 package removal_test
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 	"time"
@@ -8,6 +9,7 @@ import (
 	"github.com/nuvola-fleet/ledger"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/lab/jobtest"
+	"github.com/nuvola-fleet/ledger/internal/lab/knownbug"
 	"github.com/nuvola-fleet/ledger/table"
 )
 
@@ -41,11 +43,18 @@ func TestDroppedTableLeavesNoKey(t *testing.T) {
 	}, withSmallNodes)
 }
 
-func TestErasureRefusesEarlierLookupOfOtherValue(t *testing.T) {
+func TestErasureKeepsEarlierLookupOfOtherValue(t *testing.T) {
 	runInDatabase(t, func(t *testing.T, d *database) {
 		earlier := ledger.AsOf(d.putMember(memberKey{"acme", 1}, member{Email: "ada"}).Timestamp)
 		d.requireError(members.EraseRecord(t.Context(), d.db, memberKey{"acme", 1}, jobtest.WithNewID()), nil)
-		d.requireError(getError(membersByEmail.LoadRecord(t.Context(), d.db, "unused", earlier)), ledger.ErrHistoryUnavailable)
-		d.requireError(getError(membersByEmail.LoadRecord(t.Context(), d.db, "unused")), ledger.ErrNotFound)
+		d.requireError(getError(membersByEmail.LoadRecord(t.Context(), d.db, "ada", earlier)), ledger.ErrHistoryUnavailable)
+		d.requireError(getError(membersByEmail.LoadRecord(t.Context(), d.db, "unused", earlier)), ledger.ErrNotFound)
+		d.requireError(getError(membersByEmail.LoadRecord(t.Context(), d.db, "anna")), ledger.ErrNotFound)
+		expectation := knownbug.ExpectFailure(t, "erasure-hides-other-reads")
+		if _, err := membersByEmail.LoadRecord(t.Context(), d.db, "anna", earlier); errors.Is(err, ledger.ErrHistoryUnavailable) {
+			expectation.Errorf("err=%v, expected ErrNotFound for a value with the first byte of the erased one", err)
+		} else {
+			d.requireError(err, ledger.ErrNotFound)
+		}
 	})
 }

@@ -207,6 +207,14 @@ func (r Remover) runTrim(ctx context.Context, policy *Policy, requested registry
 	}
 	var trim registry.Trim
 	err := r.runStep(ctx, func(ctx context.Context) (err error) {
+		// An unfinished trim would refuse the restores of tenants.
+		view, err := r.partitions.LoadHead(ctx, requested.Keys.Start, r.partitions.RequireFresh())
+		if err != nil {
+			return err
+		}
+		if view.IsReadOnly() {
+			return failure.ErrReadOnly
+		}
 		trim, err = r.registry.BeginTrim(ctx, requested)
 		return err
 	})

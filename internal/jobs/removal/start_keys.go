@@ -85,8 +85,8 @@ func (r Remover) SelectErasedStarts(ctx context.Context, starts []string) ([]str
 				return nil, err
 			}
 			for _, floor := range view.HistoryFloors {
-				if floor.Removal.ErasesKeys() {
-					purges = append(purges, head.Purge{Ranges: keyrange.Set{floor.Keys}, Scope: floor.Keys, Pattern: floor.Pattern, Removal: head.RemovalErased})
+				if scope := (keyrange.Range{Start: head.CutIndexValue(floor.Keys.Start), End: floor.Keys.End}); floor.Removal.ErasesKeys() {
+					purges = append(purges, head.Purge{Ranges: keyrange.Set{floor.Keys}, Scope: scope, Pattern: floor.Pattern, Removal: head.RemovalErased})
 				}
 			}
 		}

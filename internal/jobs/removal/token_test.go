@@ -15,7 +15,7 @@ import (
 )
 
 // The index has its own partition and most writes of each transaction, so the commit records have the keys of its entries.
-func TestErasureRefusesTokenOfOtherParent(t *testing.T) {
+func TestErasureKeepsTokenOfOtherParent(t *testing.T) {
 	runInDatabase(t, func(t *testing.T, d *database) {
 		tagged := table.NewTable[memberKey, []string]("tagged", table.InGroup(orgs))
 		table.NewUniqueMultivaluedIndex(tagged, "tag", func(_ memberKey, tags []string) []string { return tags })
@@ -42,7 +42,8 @@ func TestErasureRefusesTokenOfOtherParent(t *testing.T) {
 		}
 		d.commitWrites(func(tx *ledger.Tx) { tagged.PutRecord(tx, stalledMember, []string{"d", "e", "f"}) })
 		d.requireError(orgs.EraseParent(t.Context(), d.db, "acme", jobtest.WithNewID()), nil)
-		_, _, err = d.openInstance().ResolveToken(t.Context(), unknown.Token)
-		d.requireError(err, ledger.ErrHistoryUnavailable)
+		if _, isCommitted, err := d.openInstance().ResolveToken(t.Context(), unknown.Token); err != nil || isCommitted {
+			t.Errorf("isCommitted=%t err=%v, expected an aborted transaction", isCommitted, err)
+		}
 	})
 }

@@ -106,7 +106,7 @@ func (c *cluster) requireLateUploadRemoval(removeUpload func(*cluster)) {
 }
 
 func TestUploadOfAnyDelayIsRemovedWithoutOperator(t *testing.T) {
-	for delayDayCount, removalDayCount := range map[int]int{0: 1, 3: 4, 100: 33} {
+	for delayDayCount, removalDayCount := range map[int]int{0: 1, 3: 2, 100: 2} {
 		runScenario(t, nil, func(c *cluster) {
 			serveReads := func(dayCount int) {
 				for range 2 * dayCount {

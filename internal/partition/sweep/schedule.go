@@ -20,10 +20,9 @@ import (
 )
 
 const (
-	// The heads of an erasure are swept again after Settings.ErasureSweepDelay, and after secondSweepFactor times that.
-	// A process may be paused for any time, so the sweeps never end: the interval doubles, up to maxIntervalFactor times the delay.
-	secondSweepFactor = 96
-	maxIntervalFactor = 32 * secondSweepFactor
+	// The heads of an erasure are swept again after Settings.ErasureSweepDelay, and after intervalFactor times that.
+	// A process may be paused for any time, so the sweeps never end: they continue at the latter interval.
+	intervalFactor = 96
 	// Erasures within ErasureSweepDelay / resolutionDivisor share one PUT of the schedule.
 	resolutionDivisor = 15
 	// scheduleCheckInterval is the time between two reads of the schedule by an instance that serves calls.
@@ -123,7 +122,7 @@ func (s *Scheduler) RunDueSweeps(ctx context.Context) (isSettled bool, err error
 		isSettled, err = s.updateSchedule(ctx, func(sweeps []scheduledSweep) []scheduledSweep {
 			claimed = nil
 			for index, sweep := range sweeps {
-				if sweep.erasureTime.Sub(now) > s.resolution+s.delay || sweep.dueTime.Sub(now) > s.resolution+s.delay+s.getInterval(now.Sub(sweep.erasureTime)) {
+				if sweep.erasureTime.Sub(now) > s.resolution+s.delay || sweep.dueTime.Sub(now) > s.resolution+s.delay+s.getInterval() {
 					// A clock that was ahead must not postpone the sweep. The erasure keeps its age, or two clocks would restart its sweeps for ever.
 					sweeps[index] = scheduledSweep{sweep.headID, slices.MinFunc([]time.Time{sweep.erasureTime, now}, time.Time.Compare), now.Add(s.delay)}
 				} else if len(claimed) < maxClaimedHeadCount && !sweep.dueTime.After(now) {
@@ -183,19 +182,17 @@ func (s *Scheduler) completeSweeps(sweeps, completed []scheduledSweep, startTime
 		switch erasureTime := sweeps[index].erasureTime; {
 		case startTime.Sub(erasureTime) < s.delay:
 			sweeps[index].dueTime = erasureTime.Add(s.delay)
-		case startTime.Sub(erasureTime) < secondSweepFactor*s.delay:
-			sweeps[index].dueTime = erasureTime.Add(secondSweepFactor * s.delay)
+		case startTime.Sub(erasureTime) < s.getInterval():
+			sweeps[index].dueTime = erasureTime.Add(s.getInterval())
 		default:
-			sweeps[index].dueTime = startTime.Add(s.getInterval(startTime.Sub(erasureTime)))
+			sweeps[index].dueTime = startTime.Add(s.getInterval())
 		}
 	}
 	return sweeps
 }
 
-// getInterval returns the time to the next sweep after the second, for an erasure of age.
-func (s *Scheduler) getInterval(age time.Duration) time.Duration {
-	return min(max(age, secondSweepFactor*s.delay), maxIntervalFactor*s.delay)
-}
+// getInterval returns the time from an erasure to its second sweep, and between the later ones.
+func (s *Scheduler) getInterval() time.Duration { return intervalFactor * s.delay }
 
 // updateSchedule calls edit with the stored sweeps, in order of head ID, until its result is stored.
 func (s *Scheduler) updateSchedule(ctx context.Context, edit func([]scheduledSweep) []scheduledSweep) (isSettled bool, err error) {
@@ -213,7 +210,7 @@ func (s *Scheduler) updateSchedule(ctx context.Context, edit func([]scheduledSwe
 		},
 	}.UpdateItems(ctx, edit)
 	isRecent := func(sweep scheduledSweep) bool {
-		return sweep.dueTime.Sub(sweep.erasureTime) < 2*secondSweepFactor*s.delay
+		return sweep.dueTime.Sub(sweep.erasureTime) < 2*s.getInterval()
 	}
 	return err == nil && !slices.ContainsFunc(sweeps, isRecent), err
 }

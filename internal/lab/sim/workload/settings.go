@@ -31,6 +31,7 @@ func GetInstanceOptions(seed uint64, instanceIndex int) []ledger.Option {
 		drawThresholds(shared, c)
 		c.DedicatedStatus = own.DrawBool(DrawElement(shared, 0, 0, 0.5, 1))
 		c.DeclineCombinerRole = own.DrawBool(DrawElement(shared, 0, 0, 0.3, 0.7))
+		c.MaxErasureFloorCount = DrawElement(shared, 1, 2, c.MaxErasureFloorCount)
 		if hasMergeFunction(instanceIndex) {
 			c.MergeFunctions[config.MergeID{Name: mergeFunctionName, Version: mergeFunctionVersion}] = checker.MergeValues
 		}
