@@ -11,6 +11,7 @@ import (
 
 	"github.com/nuvola-fleet/ledger"
 	"github.com/nuvola-fleet/ledger/internal/base/background"
+	"github.com/nuvola-fleet/ledger/internal/catalog"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
 	"github.com/nuvola-fleet/ledger/internal/format/streams"
@@ -50,11 +51,26 @@ func (p *exportPass) scanPartition(ctx context.Context, keys keyrange.Range, enc
 			return removals{}, err
 		}
 	}
+	if err := s.repeatScrubbedTables(ctx, keys); err != nil {
+		return removals{}, err
+	}
 	err := scan(ctx, keys)
 	if err == nil && s.found.isOvertaken && p.isFinal {
 		err = fmt.Errorf("%w: an erasure, a drop or a retention policy has removed a part of the state at timestamp %d", ledger.ErrHistoryUnavailable, p.header.Timestamp)
 	}
 	return s.found, cmp.Or(s.encodeErr, err)
+}
+
+// repeatScrubbedTables makes an increment replace the tables whose manifests, in the exports before it, have values of a dropped index.
+func (s *partitionScan) repeatScrubbedTables(ctx context.Context, keys keyrange.Range) error {
+	if s.header.Since == 0 || !keys.OverlapsRange(keyrange.ForPrefix(keyrange.TableNamespace)) {
+		return nil
+	}
+	purges, err := catalog.ListRecordedScrubs(ctx, s.reader, s.header.Since, s.header.Timestamp)
+	for _, purge := range purges {
+		s.repeatedFloors = append(s.repeatedFloors, head.HistoryFloor{Keys: purge.Ranges.GetSpan(), Pattern: purge.Pattern, Timestamp: s.header.Since})
+	}
+	return err
 }
 
 // findUnloggedErasures finds the erased versions that the exports before an increment may have. Version 0.2

@@ -146,17 +146,17 @@ func TestImportBesideRunningDrop(t *testing.T) {
 
 func TestRestoreBeforeDropOfRecreatedTableNeedsExclusion(t *testing.T) {
 	runDeployment(t, 1, func(t *testing.T, d deployment) {
-		ctx, db, key := t.Context(), d.openDatabase(), agentKey{"acme", 1}
+		ctx, db, key := t.Context(), d.openDatabase(), agentKey{"globex", 1}
 		target := requireResult(commitWrites(t, db, putDraftAndTitles))(t).Timestamp
 		requireSuccess(t, drafts.DropTable(ctx, db, jobtest.WithNewID()))
 		requireResult(commitWrites(t, db, func(tx *ledger.Tx) {
-			drafts.PutRecord(tx, "acme", "draft")
+			drafts.PutRecord(tx, "globex", "draft")
 			titles.PutRecord(tx, key, "second")
 		}))(t)
-		requireError(t, getError(Orgs.RestoreParent(ctx, db, "acme", target, table.RestoreOptions{JobID: jobtest.NewID()})), ledger.ErrHistoryUnavailable)
-		requireResult(Orgs.RestoreParent(ctx, db, "acme", target, table.RestoreOptions{JobID: jobtest.NewID(), Exclude: []string{"orgs/drafts"}}))(t)
+		requireError(t, getError(Orgs.RestoreParent(ctx, db, "globex", target, table.RestoreOptions{JobID: jobtest.NewID()})), ledger.ErrHistoryUnavailable)
+		requireResult(Orgs.RestoreParent(ctx, db, "globex", target, table.RestoreOptions{JobID: jobtest.NewID(), Exclude: []string{"orgs/drafts"}}))(t)
 		requireTitle(t, db, key, "first")
-		requireResult(drafts.LoadRecord(ctx, db, "acme"))(t)
+		requireResult(drafts.LoadRecord(ctx, db, "globex"))(t)
 	})
 }
 
@@ -166,8 +166,8 @@ func TestDropEndsEarlierFeedOnlyOfParentWithRecords(t *testing.T) {
 		options := ledger.FeedOptions{Until: requireResult(commitWrites(t, db, putDraftAndTitles))(t).Timestamp}
 		requireSuccess(t, drafts.DropTable(ctx, db, jobtest.WithNewID()))
 		requireResult(collectRecords(titles.FollowChanges(ctx, db, table.Query{}, options)))(t)
-		requireResult(collectRecords(Orgs.FollowParent(ctx, db, "globex", options)))(t)
-		requireError(t, getError(collectRecords(Orgs.FollowParent(ctx, db, "acme", options))), ledger.ErrHistoryUnavailable)
+		requireResult(collectRecords(Orgs.FollowParent(ctx, db, "acme", options)))(t)
+		requireError(t, getError(collectRecords(Orgs.FollowParent(ctx, db, "globex", options))), ledger.ErrHistoryUnavailable)
 	})
 }
 

@@ -14,6 +14,7 @@ import (
 	"github.com/nuvola-fleet/ledger"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/format/indexfield"
+	"github.com/nuvola-fleet/ledger/internal/format/manifest"
 	"github.com/nuvola-fleet/ledger/internal/format/recordvalue"
 	"github.com/nuvola-fleet/ledger/internal/format/tree"
 	"github.com/nuvola-fleet/ledger/internal/partition/bulk"
@@ -77,18 +78,18 @@ func SelectStripe(firstKey string, position, recordCount int) uint64 {
 func (x *BoundIndex) ComputeContribution(record tree.Entry, stripe uint64) (ManifestSection, error) {
 	recordKey := x.Table.GetTupleKey(record.Key)
 	value, _ := recordvalue.CutVersion(record.Value)
-	section := ManifestSection{indexID: x.Stored.ID, kind: sectionAggregate, Stripe: stripe, amount: "1"}
+	section := ManifestSection{IndexID: x.Stored.ID, Kind: manifest.KindAggregate, Stripe: stripe, Amount: "1"}
 	var err error
 	if section.Values, err = x.Fields.ComputeValues(recordKey, value, x.IsSparse); err == nil && x.Aggregate.Amount != nil {
 		var amounts []string
 		if amounts, err = x.Aggregate.Amount.ComputeValues(recordKey, value, false); err == nil {
-			section.amount = fmt.Sprint(DescribeKey(amounts[0])[0])
+			section.Amount = fmt.Sprint(DescribeKey(amounts[0])[0])
 		}
 	}
 	switch {
 	case err != nil:
 		return section, x.newMismatchError(recordKey, err)
-	case section.amount == "0":
+	case section.Amount == "0":
 		section.Values = nil
 	case len(section.Values) > txn.MaxKeyCount:
 		return section, fmt.Errorf("%w: record %v has %d values in %v, the limit is %d", ledger.ErrTooLarge, DescribeKey(recordKey), len(section.Values), x.IndexDeclaration, txn.MaxKeyCount)
@@ -124,7 +125,7 @@ func ReplaceContributions(aggregates []*BoundIndex, old Manifest, final tree.Ent
 }
 
 func (s ManifestSection) listSubtotalKeys() []string {
-	keys, prefix, suffix := make([]string, len(s.Values)), GetEntryPrefix(s.indexID), IDCodec.EncodeKey(s.Stripe)
+	keys, prefix, suffix := make([]string, len(s.Values)), GetEntryPrefix(s.IndexID), IDCodec.EncodeKey(s.Stripe)
 	for position, value := range s.Values {
 		keys[position] = prefix + value + suffix
 	}
@@ -172,7 +173,7 @@ func (s Subtotals) GetAmount(key string) *big.Int {
 func (s Subtotals) AddSection(section ManifestSection) { s.addSection(section, (*big.Int).Add) }
 
 func (s Subtotals) addSection(section ManifestSection, combine func(result, first, second *big.Int) *big.Int) {
-	amount, _ := new(big.Int).SetString(section.amount, 10) // DecodeManifest has checked it.
+	amount, _ := new(big.Int).SetString(section.Amount, 10) // DecodeManifest has checked it.
 	for _, key := range section.listSubtotalKeys() {
 		subtotal := s.GetAmount(key)
 		combine(subtotal, subtotal, amount)

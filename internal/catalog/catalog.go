@@ -54,6 +54,10 @@ type StoredTable struct {
 	SchemaVersion uint64 `json:"schema_version,omitempty"`
 	// DropVersion, if set, is the version of the catalog in which DropTable began.
 	DropVersion uint64 `json:"drop_version,omitempty"`
+	// StaleManifestVersion, if set, is the version that has removed an index whose values the manifests still have.
+	// ManifestScrubVersion is the last version that has recorded a scrub of them.
+	StaleManifestVersion uint64 `json:"stale_manifest_version,omitempty"`
+	ManifestScrubVersion uint64 `json:"manifest_scrub_version,omitempty"`
 }
 
 type DroppedIndex struct {

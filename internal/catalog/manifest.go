@@ -3,46 +3,31 @@ package catalog
 import (
 	"context"
 	"fmt"
-	"math/big"
 	"slices"
 	"strings"
 
 	"github.com/nuvola-fleet/ledger"
 	"github.com/nuvola-fleet/ledger/internal/format/codec"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
+	"github.com/nuvola-fleet/ledger/internal/format/manifest"
 	"github.com/nuvola-fleet/ledger/internal/format/tree"
 	"github.com/nuvola-fleet/ledger/internal/txn"
 	"github.com/nuvola-fleet/ledger/table/tabletype"
 )
 
-// ManifestSuffix follows a record's key in the key of its manifest. It is not the tag of a tuple element.
-const ManifestSuffix = "#"
+// ManifestSuffix follows a record's key in the key of its manifest.
+const ManifestSuffix = manifest.Suffix
 
 // Manifest lists the index entries that one record owns, so that they can be found
 // without its codec, its index functions or the catalog.
 //
 // Every transaction that adds or removes an entry updates the manifest. An index
 // has no section if the record precedes its backfill, if it is being dropped, or if the entries were
-// written in format 1. A section of a dropped index stays until the record's next write.
+// written in format 1. The section of a dropped index loses its values, and stays until the record's next write.
 type Manifest []ManifestSection
 
 // ManifestSection has the encoded values of a record in one index, in order.
-type ManifestSection struct {
-	indexID uint64
-	kind    sectionKind
-	Values  []string
-	// In an aggregate, the record has added the decimal amount to the subtotal of each value in Stripe.
-	Stripe uint64
-	amount string
-}
-
-type sectionKind byte
-
-const (
-	sectionIndex sectionKind = iota
-	sectionUniqueIndex
-	sectionAggregate
-)
+type ManifestSection manifest.Section
 
 // NewManifest returns the manifest of a record that has entries. A dropping index has no section:
 // it may never have been fenced in, and a writer that does not know it would orphan the manifest.
@@ -56,14 +41,14 @@ func (t *BoundTable) NewManifest(entries []IndexEntry) (m Manifest) {
 }
 
 func (m Manifest) FindSection(index *BoundIndex) int {
-	return slices.IndexFunc(m, func(section ManifestSection) bool { return section.indexID == index.Stored.ID })
+	return slices.IndexFunc(m, func(section ManifestSection) bool { return section.IndexID == index.Stored.ID })
 }
 
 // SetSection returns m with a section that has those of entries that belong to index.
 func (m Manifest) SetSection(index *BoundIndex, entries []IndexEntry) Manifest {
-	section := ManifestSection{indexID: index.Stored.ID, Values: SelectValues(index, entries)}
+	section := ManifestSection{IndexID: index.Stored.ID, Values: SelectValues(index, entries)}
 	if index.IsUnique {
-		section.kind = sectionUniqueIndex
+		section.Kind = manifest.KindUniqueIndex
 	}
 	if position := m.FindSection(index); position >= 0 {
 		m[position] = section
@@ -85,13 +70,7 @@ func SelectValues(index *BoundIndex, entries []IndexEntry) (values []string) {
 func EncodeManifest(m Manifest) string {
 	var e codec.Encoder
 	for _, section := range m {
-		e.PutUint(section.indexID)
-		e.PutByte(byte(section.kind))
-		codec.PutList(&e, section.Values, (*codec.Encoder).PutString)
-		if section.kind == sectionAggregate {
-			e.PutUint(section.Stripe)
-			e.PutString(section.amount)
-		}
+		manifest.PutSection(&e, manifest.Section(section))
 	}
 	return string(e.Bytes)
 }
@@ -99,15 +78,7 @@ func EncodeManifest(m Manifest) string {
 func DecodeManifest(encoded string) (m Manifest, err error) {
 	d := codec.NewDecoder(encoded)
 	for d.GetRemainingSize() > 0 {
-		section := ManifestSection{indexID: d.GetUint(), kind: sectionKind(d.GetByte()), Values: codec.GetList(d, (*codec.Decoder).GetString)}
-		if section.kind >= sectionAggregate {
-			section.Stripe, section.amount = d.GetUint(), d.GetString()
-			if _, isValid := new(big.Int).SetString(section.amount, 10); !isValid || section.kind > sectionAggregate {
-				d.RecordError("the kind or the amount of a section is invalid")
-				break
-			}
-		}
-		m = append(m, section)
+		m = append(m, ManifestSection(manifest.GetSection(d)))
 	}
 	return m, d.FinishDecoding()
 }
@@ -201,12 +172,12 @@ func (d *TableDeclaration) ListManifestKeys(stored tree.Entry) (map[uint64][]str
 	m, err := DecodeManifest(stored.Value)
 	keys, recordKey := make(map[uint64][]string, len(m)), d.GetTupleKey(strings.TrimSuffix(stored.Key, ManifestSuffix))
 	for _, section := range m {
-		if section.kind == sectionAggregate {
-			keys[section.indexID] = section.listSubtotalKeys()
+		if section.Kind == manifest.KindAggregate {
+			keys[section.IndexID] = section.listSubtotalKeys()
 			continue
 		}
-		index := &BoundIndex{IndexDeclaration: &IndexDeclaration{IsUnique: section.kind == sectionUniqueIndex}, Layout: Layout{Prefix: GetEntryPrefix(section.indexID)}}
-		keys[section.indexID] = ListEntryKeys(index.AppendEntries(nil, recordKey, section.Values))
+		index := &BoundIndex{IndexDeclaration: &IndexDeclaration{IsUnique: section.Kind == manifest.KindUniqueIndex}, Layout: Layout{Prefix: GetEntryPrefix(section.IndexID)}}
+		keys[section.IndexID] = ListEntryKeys(index.AppendEntries(nil, recordKey, section.Values))
 	}
 	return keys, err
 }

@@ -11,6 +11,7 @@ import (
 
 	"github.com/nuvola-fleet/ledger/internal/engine"
 	"github.com/nuvola-fleet/ledger/internal/format/codec"
+	"github.com/nuvola-fleet/ledger/internal/jobs/schema"
 	"github.com/nuvola-fleet/ledger/internal/partition"
 	"github.com/nuvola-fleet/ledger/internal/partition/directory"
 )
@@ -37,6 +38,7 @@ var steps = []step{
 	{everyFormat, directory.StageMigrating, "resolve the earlier intents", (*upgrade).resolveEarlierIntents},
 	{codec.Format3, directory.StageMigrating, "add the floor of a restore by version 0.1", (*upgrade).addRestoreFloor},
 	{everyFormat, directory.StageActivating, "raise the format fence", (*upgrade).raiseFormatFence},
+	{codec.Format4, directory.StageActivating, "erase the values of dropped indexes", (*upgrade).scrubManifests},
 }
 
 // upgrade is one call of FinalizeUpgrade.
@@ -86,6 +88,10 @@ func (u *upgrade) advanceStage(ctx context.Context, progress directory.Upgrade) 
 		return nil
 	}
 	return u.runStep(ctx, func(ctx context.Context) error { return u.format.AdvanceStage(ctx, progress) })
+}
+
+func (u *upgrade) scrubManifests(ctx context.Context) error {
+	return schema.ScrubAllManifests(ctx, u.engine)
 }
 
 // runStep calls run with the instance's timeout, and again after a retryable error.

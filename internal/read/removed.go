@@ -47,23 +47,31 @@ func newErasedError(version *tree.Entry) error {
 	return fmt.Errorf("%w: its timestamp is %d", ErrVersionErased, version.Timestamp)
 }
 
-// explainValueError tells a purge from corruption, if the external value of version was reclaimed.
-// After a purge it makes version a stub.
-func (r Reader) explainValueError(ctx context.Context, version *tree.Entry, valueErr error) error {
-	if !errors.Is(valueErr, head.ErrValueReclaimed) {
+// loadExternalValue replaces the reference in version with its value. If that was reclaimed, it tells a purge from corruption.
+// After a purge it makes version a stub, or loads the manifest that has replaced it.
+func (r Reader) loadExternalValue(ctx context.Context, version *tree.Entry) error {
+	value, valueErr := r.Partitions.Objects.GetValue(ctx, version)
+	reference := version.Value
+	if version.Value, version.Flags = value, version.Flags&^tree.FlagExternal; !errors.Is(valueErr, head.ErrValueReclaimed) {
 		return valueErr
 	}
 	// A purge reclaims a value only after the head has stopped referring to it.
-	s, isReferenced := r.NewSnapshotSession(nil, nil), false
+	s, storedReference := r.NewSnapshotSession(nil, nil), ""
 	s.freshness = r.Partitions.RequireFresh()
 	err := s.usePin(ctx, head.Extent{Keys: keyrange.ForKey(version.Key)}, func(p *pin) error {
 		return s.visitHistory(ctx, p, HistoryScan{Key: version.Key, Reverse: true, After: version.Timestamp + 1, Limit: 1}, func(stored tree.Entry) bool {
-			isReferenced = stored.Timestamp == version.Timestamp && stored.Flags&tree.FlagExternal != 0
+			if storedReference = ""; stored.Timestamp == version.Timestamp && stored.Flags&tree.FlagExternal != 0 {
+				storedReference = stored.Value
+			}
 			return false
 		})
 	})
-	if err != nil || isReferenced {
+	switch {
+	case err != nil || storedReference == reference:
 		return cmp.Or(err, valueErr)
+	case storedReference != "":
+		version.Value, version.Flags = storedReference, version.Flags|tree.FlagExternal
+		return r.loadExternalValue(ctx, version)
 	}
 	version.Flags = head.FlagErased
 	return nil

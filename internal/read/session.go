@@ -532,10 +532,7 @@ func (r Reader) loadValuesOrStubs(ctx context.Context, entries []tree.Entry) err
 }
 
 func (r Reader) loadExternalValues(ctx context.Context, external []*tree.Entry) error {
-	return background.RunParallel(ctx, len(external), func(ctx context.Context, index int) (err error) {
-		entry := external[index]
-		entry.Value, err = r.Partitions.Objects.GetValue(ctx, entry)
-		entry.Flags &^= tree.FlagExternal
-		return r.explainValueError(ctx, entry, err)
+	return background.RunParallel(ctx, len(external), func(ctx context.Context, index int) error {
+		return r.loadExternalValue(ctx, external[index])
 	})
 }

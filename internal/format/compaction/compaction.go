@@ -78,13 +78,16 @@ func (s *Step) ExtendFlush(h *head.Head, plan head.FlushPlan) head.FlushPlan {
 }
 
 // EditTrees does the step on the trees of piece, reading about maxLeafCount leaves of each.
-func (s *Step) EditTrees(ctx context.Context, editor *tree.Editor, piece *head.Piece, maxLeafCount int) error {
+func (s *Step) EditTrees(ctx context.Context, editor *tree.Editor, piece *head.Piece, maxLeafCount int, values ValueStore) error {
 	items, err := s.collectItems(ctx, editor, piece, maxLeafCount)
 	if err != nil {
 		return err
 	}
 	if len(s.deletions) > 0 {
 		return s.storeTombstones(ctx, editor, piece, items)
+	}
+	if s.purge.IsScrub() {
+		return s.scrubManifests(ctx, editor, piece, items, values)
 	}
 	return s.removeItems(ctx, editor, piece, items)
 }

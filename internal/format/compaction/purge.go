@@ -64,6 +64,10 @@ func (s *Step) removeItems(ctx context.Context, editor *tree.Editor, piece *head
 		}
 		rewrites[tree.SectionLive].ErasedKeys = s.liveKeys.IntersectRange(passed)
 	}
+	return rewriteTrees(ctx, editor, piece, &rewrites)
+}
+
+func rewriteTrees(ctx context.Context, editor *tree.Editor, piece *head.Piece, rewrites *[2]tree.Rewrite) error {
 	roots := [2]*tree.Root{tree.SectionLive: &piece.LiveRoot, tree.SectionHistory: &piece.HistoryRoot}
 	return background.RunParallel(ctx, len(roots), func(ctx context.Context, index int) (err error) {
 		*roots[index], err = editor.RewriteEntries(ctx, *roots[index], &rewrites[index])
@@ -92,6 +96,10 @@ func (s *Step) removeVersion(version, successor *item, rewrite *tree.Rewrite) er
 		stub.Value, stub.Flags = "", head.FlagErased
 		rewrite.Replacements = append(rewrite.Replacements, stub)
 	}
+	return s.releaseValue(version)
+}
+
+func (s *Step) releaseValue(version *item) error {
 	if version.Flags&tree.FlagExternal == 0 {
 		return nil
 	}

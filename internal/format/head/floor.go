@@ -91,7 +91,7 @@ const maxRestrictedFloorCount = 128
 // each merge can add one for each policy, and limitFloors joins none of them.
 func mergeFloors(lower, upper HistoryFloors, boundary string) HistoryFloors {
 	lowerKeys, upperKeys := keyrange.Range{End: boundary}, keyrange.Range{Start: boundary}
-	if prefix := cutApplicationBytes(boundary, maxSharedElementSize); prefix != boundary { // No erasure removes the bound of a floor.
+	if prefix := cutApplicationBytes(boundary, maxSharedElementSize); hasSalt(boundary) { // A copy of the database would keep the bound after its erasure.
 		lowerKeys.End, upperKeys.Start = keyrange.ForPrefix(prefix).End, prefix
 	}
 	restricted := HistoryFloors(nil).AddFloors(slices.Concat(lower.restrictTrimmedFloors(lowerKeys, upper), upper.restrictTrimmedFloors(upperKeys, lower))...)

@@ -102,8 +102,10 @@ func (f HistoryFloor) findGroup() (_ floorGroup, isGrouped bool) {
 	if f.getFingerprint() == 0 {
 		return floorGroup{}, false
 	}
-	if index := keyrange.ForPrefix(CutIndexValue(f.Keys.Start)); strings.HasPrefix(f.Keys.Start, IndexEntryPrefix) && index.ContainsRange(f.Keys) {
-		return floorGroup{keys: index}, true
+	if strings.HasPrefix(f.Keys.Start, IndexEntryPrefix) {
+		if index := keyrange.ForPrefix(CutIndexValue(f.Keys.Start)); index.ContainsRange(f.Keys) {
+			return floorGroup{keys: index}, true
+		}
 	}
 	return floorGroup{keys: f.Keys}, true
 }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/nuvola-fleet/ledger/internal/format/codec"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
+	"github.com/nuvola-fleet/ledger/internal/format/manifest"
 	"github.com/nuvola-fleet/ledger/internal/format/tree"
 )
 
@@ -17,7 +18,7 @@ const (
 )
 
 // Purge is a head's task to remove versions that are no longer current. It changes no
-// current value. Whoever flushes the head does a step of it, so it never races with a flush.
+// current value of the application. Whoever flushes the head does a step of it, so it never races with a flush.
 type Purge struct {
 	ID uint64
 	// Ranges and Pattern select the keys.
@@ -36,7 +37,12 @@ type Purge struct {
 	OmitsFloor bool
 	// Cursor is the history key below which the purge is complete.
 	Cursor string
+	// Scrub, if set, makes the purge remove no version, and clear sections of the manifests up to MaxEndTimestamp instead. It needs format 4.
+	Scrub manifest.Scrub
 }
+
+// IsScrub reports whether p.Scrub is set.
+func (p Purge) IsScrub() bool { return p.Scrub.LastIndexID != 0 }
 
 // GetSize estimates the bytes of the encoded purge.
 func (p Purge) GetSize() int {
@@ -216,8 +222,8 @@ func getPurgedRange(d *codec.Decoder) keyrange.Range {
 	return keyrange.Range{Start: start, End: d.GetString()}
 }
 
-// omitsFloorBit encodes Purge.OmitsFloor in the byte of its Removal.
-const omitsFloorBit StoredRemoval = 1 << 7
+// These bits encode Purge.OmitsFloor and Purge.IsScrub in the byte of its Removal.
+const omitsFloorBit, scrubBit StoredRemoval = 1 << 7, 1 << 6
 
 // PutPurge appends purge.
 func PutPurge(e *codec.Encoder, purge Purge) {
@@ -231,9 +237,14 @@ func PutPurge(e *codec.Encoder, purge Purge) {
 	if purge.OmitsFloor {
 		removal |= omitsFloorBit
 	}
+	if purge.IsScrub() {
+		removal |= scrubBit
+	}
 	e.PutByte(byte(removal))
 	e.PutRange(purge.Scope)
-	e.PutString(purge.Cursor)
+	if e.PutString(purge.Cursor); purge.IsScrub() {
+		manifest.PutScrub(e, purge.Scrub)
+	}
 }
 
 // GetPurge reads what PutPurge wrote.
@@ -241,7 +252,10 @@ func GetPurge(d *codec.Decoder) Purge {
 	purge := Purge{ID: d.GetUint(), Ranges: codec.GetList(d, getPurgedRange), Pattern: GetPattern(d), MaxTimestamp: d.GetUint(), MaxEndTimestamp: d.GetUint(), MaxStatusTimestamp: d.GetUint()}
 	removal := StoredRemoval(d.GetByte())
 	purge.Scope, purge.Cursor, purge.OmitsFloor = d.GetRange(), d.GetString(), removal&omitsFloorBit != 0
-	purge.Removal, purge.Pattern = DecodeRemoval(removal&^omitsFloorBit, purge.Pattern, purge.Scope)
+	purge.Removal, purge.Pattern = DecodeRemoval(removal&^(omitsFloorBit|scrubBit), purge.Pattern, purge.Scope)
+	if removal&scrubBit != 0 {
+		purge.Scrub = manifest.GetScrub(d)
+	}
 	return purge
 }
 

@@ -54,8 +54,29 @@ func (h *Contents) ListOtherStarts() []string {
 	return starts
 }
 
+// ListFloorBounds returns the bounds of floors that a merge may have taken from a start key.
+func (h *Contents) ListFloorBounds() (bounds []string) {
+	for _, floor := range h.HistoryFloors {
+		if floor.Removal.IsCollectionWide() {
+			bounds = append(bounds, floor.Keys.Start, floor.Keys.End)
+		}
+	}
+	return bounds
+}
+
+// eraseFloorBound widens the floors of ListFloorBounds that start or end at key, to a prefix that identifies nobody.
+func (h *Head) eraseFloorBound(key string) {
+	floors, widened := slices.Clone(h.HistoryFloors), keyrange.ForPrefix(cutApplicationBytes(key[:len(key)-1], maxSharedElementSize))
+	for index, floor := range floors {
+		if floor.Removal.IsCollectionWide() && (floor.Keys.Start == key || floor.Keys.End == key) {
+			floors[index].Keys = floor.Keys.ExtendRange(widened)
+		}
+	}
+	h.HistoryFloors = HistoryFloors(nil).AddFloors(floors...)
+}
+
 func (h *Contents) hasErasedStart(erased []ErasedStart) bool {
-	starts := h.ListOtherStarts()
+	starts := append(h.ListOtherStarts(), h.ListFloorBounds()...)
 	return slices.ContainsFunc(erased, func(start ErasedStart) bool { return slices.Contains(starts, start.Key) })
 }
 
@@ -76,6 +97,7 @@ func (h *Head) EraseStarts(erased []ErasedStart, wallTime uint64) {
 				h.Parent = h.Keys.Start
 			}
 		}
+		h.eraseFloorBound(start.Key)
 		h.Links = slices.DeleteFunc(h.Links, func(link Link) bool { return link.Start == start.Key })
 		for _, boundary := range h.MergeBoundaries {
 			if boundary.Key == start.Key {
@@ -116,6 +138,10 @@ func AddSalt(separator string, salt [SaltSize]byte) string {
 	}
 	last := len(separator) - 1
 	return separator[:last] + string([]byte{separator[last] - 1}) + saltMarker + string(salt[:])
+}
+
+func hasSalt(start string) bool {
+	return RemoveSalt(start) != start || strings.HasSuffix(start[:max(len(start)-SaltSize, 0)], "\x00\x00")
 }
 
 // RemoveSalt returns the separator of a start key, or a key that starts with it.

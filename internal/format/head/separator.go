@@ -5,6 +5,7 @@ import (
 	"strings"
 
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
+	"github.com/nuvola-fleet/ledger/internal/format/manifest"
 	"github.com/nuvola-fleet/ledger/tuple"
 )
 
@@ -70,6 +71,18 @@ func CutIdentifier(key string) string {
 		}
 		offset += len(element)
 	}
+}
+
+// IsManifestKey reports whether key, which is in a table, is that of a manifest.
+func IsManifestKey(key string) bool {
+	offset, hasElements := findApplicationOffset(key)
+	for rest := key[offset:]; hasElements && strings.HasSuffix(rest, manifest.Suffix); {
+		if rest == manifest.Suffix {
+			return true
+		}
+		_, rest, hasElements = tuple.CutElements(rest, 1)
+	}
+	return false
 }
 
 // cutApplicationBytes returns the part of key that ends byteCount bytes after findApplicationOffset.

@@ -37,7 +37,7 @@ type ErasedKey struct {
 // their values has read the log before, so the next increment has these versions.
 func (r Remover) logErasedKeys(ctx context.Context, purges []head.Purge) error {
 	for _, purge := range purges {
-		if purge.Removal != head.RemovalNone || r.partitions.Directory.Standby != nil { // A standby copies the log.
+		if purge.Removal != head.RemovalNone || purge.IsScrub() || r.partitions.Directory.Standby != nil { // A standby copies the log.
 			continue
 		}
 		for batch := range slices.Chunk(purge.Ranges, maxExpiredCount) {

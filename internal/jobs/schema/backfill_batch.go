@@ -157,6 +157,8 @@ func (b backfill) readRecords(ctx context.Context, t *txn.Transaction, keys []st
 	if _, err := t.GetStoredEntries(ctx, sampled...); err != nil { // This loads the heads and most leaves in parallel.
 		return nil, err
 	}
+	// A copy of the section of a dropped index could outlast its scrub.
+	dropped := catalog.GetCatalogCache(b.engine).Newest.Load().NewScrub(b.index.Table.Name)
 	for position, start := range starts {
 		entries, err := t.GetRange(ctx, read.Scan{Keys: keyrange.Range{Start: start, End: ends[position]}})
 		if err != nil {
@@ -169,6 +171,7 @@ func (b backfill) readRecords(ctx context.Context, t *txn.Transaction, keys []st
 				if err := records[last].SetManifest(entry); err != nil {
 					return nil, err
 				}
+				records[last].Manifest = slices.DeleteFunc(records[last].Manifest, func(section catalog.ManifestSection) bool { return dropped.SelectsIndex(section.IndexID) })
 			}
 		}
 	}

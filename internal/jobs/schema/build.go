@@ -108,6 +108,7 @@ func finishIndexDrop(ctx context.Context, e *engine.Engine, c *catalog.Catalog, 
 			return false, nil
 		}
 		table.Dropped = append(table.Dropped, catalog.DroppedIndex{Name: dropped.Name, Definition: dropped.Definition})
+		table.StaleManifestVersion = c.Version + 1
 		return true, nil
 	})
 	if err != nil {

@@ -95,15 +95,18 @@ func finishDrop(ctx context.Context, job *jobs.Job) (json.RawMessage, error) {
 	if errors.Is(err, catalog.ErrSchemaMismatch) { // The drop of the index's table has begun meanwhile.
 		err = target.removeTarget(ctx, job)
 	}
-	return nil, err
+	if err != nil || job.Kind != jobs.KindDropIndex {
+		return nil, err
+	}
+	c, err := loadCatalog(ctx, job.Engine)
+	if err != nil {
+		return nil, err
+	}
+	return nil, scrubManifests(ctx, job.Engine, c, target.Table)
 }
 
 func (t dropTarget) removeTarget(ctx context.Context, job *jobs.Job) error {
-	var c *catalog.Catalog
-	err := catalog.RunStep(ctx, job.Engine, func(ctx context.Context) (err error) {
-		c, err = catalog.LoadCatalog(ctx, job.Engine)
-		return err
-	})
+	c, err := loadCatalog(ctx, job.Engine)
 	if err != nil {
 		return err
 	}

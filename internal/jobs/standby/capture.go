@@ -14,7 +14,9 @@ import (
 
 	"github.com/nuvola-fleet/ledger/internal/base/background"
 	"github.com/nuvola-fleet/ledger/internal/base/failure"
+	"github.com/nuvola-fleet/ledger/internal/catalog"
 	"github.com/nuvola-fleet/ledger/internal/engine"
+	"github.com/nuvola-fleet/ledger/internal/format/codec"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
 	"github.com/nuvola-fleet/ledger/internal/format/tree"
@@ -73,10 +75,24 @@ func (c *capture) capturePass(ctx context.Context) (stagedPass, error) {
 	for index := 0; index < len(ranges) && c.next.Timestamp > c.since; index++ {
 		scans.Go(func() error { return c.captureRange(scanContext, ranges[index]) })
 	}
+	scans.Go(func() error { return c.stageScrubs(scanContext) })
 	err = scans.Wait()
 	c.finishBlock()
 	c.next.settings = copied
 	return c.next, err
+}
+
+// stageScrubs repeats the primary's scrubs of manifests, which no comparison finds. Before format 4, the standby's own upgrade does that.
+func (c *capture) stageScrubs(ctx context.Context) error {
+	purges, err := catalog.ListRecordedScrubs(ctx, c.source, c.since, c.next.Timestamp)
+	if err == nil && len(purges) > 0 {
+		err = c.partitions.Directory.Format.ReloadMarker(ctx)
+	}
+	for index := 0; index < len(purges) && err == nil && c.partitions.Directory.Format.HasFormat(codec.Format4); index++ {
+		purges[index].ID = c.partitions.NewRequestID()
+		err = c.addRequest(ctx, &head.Request{Kind: head.KindPurge, Edit: &head.Edit{Purge: purges[index]}})
+	}
+	return err
 }
 
 // selectTimestamp chooses the primary's last commit. Every timestamp is a consistent state, so this needs no

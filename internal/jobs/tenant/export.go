@@ -114,8 +114,14 @@ func (s *ParentSnapshot) checkCollectionNames(ctx context.Context, db *ledger.DB
 	for _, info := range trimmed {
 		search.Found[catalog.CollectionID{Name: info.Name, Kind: info.Kind}] = info.CollectionInfo
 	}
+	c, err := catalog.LoadCatalog(ctx, s.Engine)
+	if err != nil {
+		return err
+	}
 	for _, name := range excluded {
-		_, err := search.FindCollection(ctx, name, []tabletype.Kind{tabletype.KindTable, tabletype.KindLog, tabletype.KindCounter})
+		if !slices.Contains(c.DroppedTables, name) {
+			_, err = search.FindCollection(ctx, name, []tabletype.Kind{tabletype.KindTable, tabletype.KindLog, tabletype.KindCounter})
+		}
 		if errors.Is(err, ledger.ErrNotFound) || !strings.HasPrefix(name, s.Parent.GroupName+"/") {
 			err = fmt.Errorf("%w: the excluded name %q is no table, log or counter of the form \"%s/NAME\"", ledger.ErrInvalidArgument, name, s.Parent.GroupName)
 		}

@@ -97,7 +97,7 @@ func (c *tenantClient) runCalls() {
 	}
 }
 
-// repeatCall runs call on random instances until it succeeds, or fails on a unique value.
+// repeatCall runs call on random instances until it succeeds, or fails on a unique value or a joined floor.
 func (c *tenantClient) repeatCall(name string, call func(context.Context, *ledger.DB) error) (isApplied bool) {
 	var err error
 	for tryCount := range 2 * maxFaultyTryCount {
@@ -111,6 +111,9 @@ func (c *tenantClient) repeatCall(name string, call func(context.Context, *ledge
 		}
 		if conflict, isConflict := errors.AsType[*table.UniquenessError](err); isConflict && !valuePattern.MatchString(conflict.Error()) {
 			c.countEvent("uniqueness_error")
+			return false
+		}
+		if c.isRefusedByJoinedFloor(name, err) {
 			return false
 		}
 		if !mayRepeat {
@@ -294,7 +297,7 @@ func (c *tenantClient) restoreParent() {
 func (c *tenantClient) importParent() {
 	snapshot := workload.DrawElement(c.random, c.snapshots...)
 	var export bytes.Buffer
-	c.repeatCall("export", func(ctx context.Context, db *ledger.DB) error {
+	isExported := c.repeatCall("export", func(ctx context.Context, db *ledger.DB) error {
 		export.Reset()
 		_, err := tenants.ExportParent(ctx, db, c.name, &export, table.ExportOptions{AsOf: snapshot.timestamp, Exclude: withoutSessions})
 		switch {
@@ -310,7 +313,7 @@ func (c *tenantClient) importParent() {
 		}
 		return err
 	})
-	if len(snapshot.isErased) == 0 && len(snapshot.members) > 0 {
+	if isExported && len(snapshot.isErased) == 0 && len(snapshot.members) > 0 {
 		c.replaceMembers("import", maps.Clone(snapshot.members), func(ctx context.Context, db *ledger.DB, jobID string) error {
 			_, err := tenants.ImportParent(ctx, db, c.name, bytes.NewReader(export.Bytes()), table.ImportOptions{JobID: jobID, Overwrite: true})
 			return err

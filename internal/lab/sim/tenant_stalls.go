@@ -37,7 +37,7 @@ func (c *tenantClient) startStalledCall(name string, call func(context.Context, 
 	}
 	resume := runUntilFlip(c.random.DrawInt(1, maxStalledFlipNumber), func(withStall func(context.Context) context.Context) {
 		mayRepeat, err := c.tryCall(name, func(ctx context.Context, db *ledger.DB) error { return call(withStall(ctx), db) })
-		if err != nil && !mayRepeat && !errors.As(err, new(*table.UniquenessError)) {
+		if err != nil && !mayRepeat && !errors.As(err, new(*table.UniquenessError)) && !c.isRefusedByJoinedFloor(name, err) {
 			c.addViolation("stalled %s: %v", name, err)
 		}
 	})

@@ -127,6 +127,11 @@ func drawTenantBoundary(r workload.Random) string {
 	if r.DrawBool(0.55) {
 		return head.IndexEntryPrefix + encodeTuple(r.DrawInt(1, indexCount), tuple.TextPrefix(fmt.Sprint("<v", r.DrawInt(1, 9))))
 	}
-	parent := keyrange.TableNamespace + "g" + encodeTuple("t", 1, strings.Repeat("a", r.DrawInt(1, tenantCount)))
+	parent := getTenantPrefix(strings.Repeat("a", r.DrawInt(1, tenantCount)))
 	return parent + "r" + encodeTuple("m", r.IntN(tenantMemberCount)) + workload.DrawElement(r, "", "#")
+}
+
+func getTenantPrefix(name string) string {
+	key, _ := tuple.EncodeTuple(tuple.Tuple{"t", 1, name}) // All types are supported.
+	return keyrange.TableNamespace + "g" + key
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/format/compaction"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/format/tree"
+	"github.com/nuvola-fleet/ledger/internal/partition/objects"
 )
 
 // One range deletion starts a step in each of its heads. Beyond fullDeletionStepCount, the steps
@@ -36,7 +37,7 @@ func (s *Service) compactHead(ctx context.Context, view *View) (err error) {
 		leafCount = leafCount * fullDeletionStepCount / max(int(s.deletionStepCount.Add(1)), fullDeletionStepCount)
 		defer s.deletionStepCount.Add(-1)
 	}
-	if err := step.EditTrees(ctx, editor, &piece, leafCount); err != nil {
+	if err := step.EditTrees(ctx, editor, &piece, leafCount, headValues{s.objects, view}); err != nil {
 		return err
 	}
 	edit.Pieces[0], edit.Displaced, edit.Compaction, edit.Replaced = piece, nil, step.Result, step.ReleasedValues
@@ -49,4 +50,14 @@ func (s *Service) compactHead(ctx context.Context, view *View) (err error) {
 		s.startSweep(installed)
 	}
 	return nil
+}
+
+// headValues is the compaction.ValueStore of view.
+type headValues struct {
+	*objects.Store
+	view *View
+}
+
+func (v headValues) PutValue(ctx context.Context, version *tree.Entry) error {
+	return v.PutCopiedValue(ctx, v.view, version)
 }

@@ -263,7 +263,7 @@ func (o *Store) PutValue(ctx context.Context, id tree.ObjectID, view *delivery.V
 	return head.EncodeReference(head.Reference{ID: id, Digest: sha256.Sum256([]byte(write.Value))}), err
 }
 
-// PutCopiedValue stores the large value of a version that a standby adds to view's head, and replaces it with the reference.
+// PutCopiedValue stores the large value of a version that a standby or a compaction adds to view's head, and replaces it with the reference.
 func (o *Store) PutCopiedValue(ctx context.Context, view *delivery.View, version *tree.Entry) error {
 	id, value := tree.ObjectID{Head: head.GetID(view.Keys.Start), BaseRevision: view.Revision}, head.ExternalValue{Key: version.Key, MinTimestamp: version.Timestamp, Bytes: version.Value}
 	o.client.Settings.FillRandom(id.Nonce[:])

@@ -28,8 +28,8 @@ type headCatalog struct {
 	// starts ascend. They and startsByID omit the retired heads.
 	starts     []string
 	startsByID map[tree.HeadID]string
-	// otherStarts has the result of head.Contents.ListOtherStarts for each of starts.
-	otherStarts map[string][]string
+	// otherStarts has the result of head.Contents.ListOtherStarts for each of starts, and floorBounds that of ListFloorBounds.
+	otherStarts, floorBounds map[string][]string
 	// splitting has those of starts whose split is unfinished.
 	splitting []string
 	retired   map[tree.HeadID]*head.Head
@@ -37,7 +37,7 @@ type headCatalog struct {
 
 func (s *Sweeper) loadHeadCatalog(ctx context.Context) (*headCatalog, error) {
 	var mutex sync.Mutex
-	c := &headCatalog{startsByID: map[tree.HeadID]string{}, otherStarts: map[string][]string{}, retired: map[tree.HeadID]*head.Head{}}
+	c := &headCatalog{startsByID: map[tree.HeadID]string{}, otherStarts: map[string][]string{}, floorBounds: map[string][]string{}, retired: map[tree.HeadID]*head.Head{}}
 	err := s.visitHeadObjects(ctx, func(string) bool { return true }, func(_ context.Context, stored *head.Head) error {
 		mutex.Lock()
 		defer mutex.Unlock()
@@ -49,6 +49,9 @@ func (s *Sweeper) loadHeadCatalog(ctx context.Context) (*headCatalog, error) {
 		c.starts, c.startsByID[head.GetID(start)] = append(c.starts, start), start
 		for _, other := range stored.ListOtherStarts() {
 			c.otherStarts[start] = append(c.otherStarts[start], strings.Clone(other))
+		}
+		for _, bound := range stored.ListFloorBounds() {
+			c.floorBounds[start] = append(c.floorBounds[start], strings.Clone(bound))
 		}
 		if len(stored.GetUncreatedLinks()) > 0 {
 			c.splitting = append(c.splitting, start)
@@ -64,7 +67,7 @@ func (c *headCatalog) isRetired(start string) bool { return c.retired[head.GetID
 
 // listErasedStarts returns the start keys of retired heads that the head at start holds.
 func (c *headCatalog) listErasedStarts(start string) (erased []head.ErasedStart) {
-	for _, other := range c.otherStarts[start] {
+	for _, other := range slices.Concat(c.otherStarts[start], c.floorBounds[start]) {
 		if !c.isRetired(other) {
 			continue
 		}
@@ -153,7 +156,7 @@ func (s *Sweeper) removeRetiredStarts(ctx context.Context) (*headCatalog, error)
 		if err == nil && len(c.retired) > 0 {
 			err = s.manager.Directory.EraseStarts(ctx, c.isRetired)
 		}
-		holders := slices.DeleteFunc(slices.Clone(c.starts), func(start string) bool { return !slices.ContainsFunc(c.otherStarts[start], c.isRetired) })
+		holders := slices.DeleteFunc(slices.Clone(c.starts), func(start string) bool { return len(c.listErasedStarts(start)) == 0 })
 		if err != nil || len(holders) == 0 {
 			return c, err
 		}

@@ -1,0 +1,86 @@
+package schema
+
+import (
+	"context"
+	"errors"
+
+	"github.com/nuvola-fleet/ledger/internal/base/failure"
+	"github.com/nuvola-fleet/ledger/internal/catalog"
+	"github.com/nuvola-fleet/ledger/internal/engine"
+	"github.com/nuvola-fleet/ledger/internal/format/codec"
+	"github.com/nuvola-fleet/ledger/internal/jobs/removal"
+)
+
+// scrubManifests destroys the values of dropped indexes in the manifests of the table called name. Before format 4, ScrubAllManifests does that later.
+func scrubManifests(ctx context.Context, e *engine.Engine, c *catalog.Catalog, name string) error {
+	stored, format := c.Tables[name], e.GetResolver().Partitions.Directory.Format
+	if stored == nil || stored.DropVersion != 0 || !stored.HasStaleManifests() {
+		return nil
+	}
+	if !format.HasFormat(codec.Format4) {
+		if err := catalog.RunStep(ctx, e, format.ReloadMarker); err != nil || !format.HasFormat(codec.Format4) {
+			return err
+		}
+	}
+	table, err := c.BindStoredTable(name)
+	if err != nil {
+		return err
+	}
+	if err := stopEarlierWriters(ctx, table, e); err != nil {
+		return err
+	}
+	remover := removal.NewRemover(e)
+	timestamp, err := remover.GetTimestamp(ctx, table.GetAllKeys())
+	if err != nil {
+		return err
+	}
+	purges, err := c.ListScrubPurges(timestamp, func(other string, _ *catalog.StoredTable) bool { return other == name })
+	if err == nil {
+		err = remover.EraseVersions(ctx, purges)
+	}
+	if err != nil {
+		return err
+	}
+	_, err = EditCatalog(ctx, e, func(current *catalog.Catalog) (bool, error) {
+		next := current.Tables[name]
+		if next == nil || !next.HasStaleManifests() {
+			return false, nil
+		}
+		if next.StaleManifestVersion <= c.Version {
+			next.StaleManifestVersion = 0
+		}
+		next.ManifestScrubVersion, current.MinNextTimestamp = current.Version+1, timestamp
+		return true, nil
+	})
+	return err
+}
+
+// ScrubAllManifests is scrubManifests for the indexes that were dropped before format 4. A read-only database
+// keeps their values until the next DropIndex of each table. A standby repeats the scrubs of its primary.
+func ScrubAllManifests(ctx context.Context, e *engine.Engine) error {
+	c, err := loadCatalog(ctx, e)
+	if err != nil {
+		return err
+	}
+	if e.GetResolver().Partitions.Directory.RefuseStandby() != nil {
+		purges, err := c.ListScrubPurges(c.Timestamp, func(_ string, table *catalog.StoredTable) bool { return table.ManifestScrubVersion != 0 })
+		if err != nil || len(purges) == 0 {
+			return err
+		}
+		return removal.NewRemover(e).EraseVersions(ctx, purges)
+	}
+	for name := range c.Tables {
+		if err := scrubManifests(ctx, e, c, name); err != nil && !errors.Is(err, failure.ErrReadOnly) {
+			return err
+		}
+	}
+	return nil
+}
+
+func loadCatalog(ctx context.Context, e *engine.Engine) (c *catalog.Catalog, err error) {
+	err = catalog.RunStep(ctx, e, func(ctx context.Context) (err error) {
+		c, err = catalog.LoadCatalog(ctx, e)
+		return err
+	})
+	return c, err
+}
