@@ -119,9 +119,6 @@ func listExports(ctx context.Context, partitions *partition.Manager, minTimestam
 // listErasedKeys returns the erasures that an increment passes on to the exports before it. It must precede the scan
 // of a full export too: it raises the clock of the log, so that the next increment has every erasure that the scan misses.
 func listErasedKeys(ctx context.Context, e *engine.Engine, header exportHeader) (lines []exportErasedKey, err error) {
-	if !header.History {
-		return nil, nil // The increment replaces every value that has ended.
-	}
 	after := header.Since
 	if after == 0 {
 		after = header.Timestamp

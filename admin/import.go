@@ -120,7 +120,7 @@ func ImportRecords(ctx context.Context, store objectstore.Store, input io.ReadSe
 	spool := &importSpool{}
 	defer spool.sorter.Close()
 	// An input without records can still have the gaps of streams.
-	if err := job.fillSpool(ctx, spool); err != nil || report.RecordCount == 0 && len(spool.scope) == 0 {
+	if err := job.fillSpool(ctx, spool); err != nil || report.RecordCount == 0 && len(spool.scope)+len(spool.erasedCalls) == 0 {
 		return report, err
 	}
 	db, err := ledger.OpenDatabase(ctx, store, options.DatabaseOptions...)

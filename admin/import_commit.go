@@ -64,6 +64,9 @@ func (j *importJob) commitRecords(ctx context.Context, e *engine.Engine, spool *
 			if err := c.commitSpool(ctx, job); err != nil {
 				return nil, err
 			}
+			if err := spool.erasedCalls.eraseCalls(ctx, job); err != nil {
+				return nil, err
+			}
 			keptCount, err := job.LoadKeptCount(ctx)
 			if err != nil {
 				return nil, err

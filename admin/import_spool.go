@@ -31,6 +31,7 @@ type importSpool struct {
 	hasLegacyValues bool
 	// ambiguousDeletions may be markers, and so are not in sorter. Each deletes an ordinary key if that has a value in the database.
 	ambiguousDeletions []tree.Entry
+	erasedCalls        erasedCalls
 }
 
 // fillSpool reads the input for the last time.
@@ -57,6 +58,9 @@ func (j *importJob) fillSpool(ctx context.Context, spool *importSpool) error {
 		})
 	}, &spool.sorter)
 	spool.scope = jobs.CoarsenRanges(append(ranges, spool.streams.GetKeys()...), maxScopeRangeCount)
+	if err == nil && j.options.Overwrite {
+		spool.erasedCalls, err = j.findErasedCalls()
+	}
 	return err
 }
 

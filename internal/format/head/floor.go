@@ -38,7 +38,7 @@ func (f HistoryFloor) IsRestore() bool { return f.Removal == RemovalNone && !f.I
 
 // OverlapsRange reports whether f may apply to one of keys.
 func (f HistoryFloor) OverlapsRange(keys keyrange.Range) bool {
-	return f.Keys.OverlapsRange(keys) && f.Pattern.MayMatchRange(keys)
+	return f.Keys.OverlapsRange(keys) && f.Pattern.MayMatchRange(keys) && f.mayCoverParent(keys)
 }
 
 // RaiseFloor returns f with bounds that are at least those of other.
@@ -95,7 +95,7 @@ func mergeFloors(lower, upper HistoryFloors, boundary string) HistoryFloors {
 		lowerKeys.End, upperKeys.Start = keyrange.ForPrefix(prefix).End, prefix
 	}
 	restricted := HistoryFloors(nil).AddFloors(slices.Concat(lower.restrictTrimmedFloors(lowerKeys, upper), upper.restrictTrimmedFloors(upperKeys, lower))...)
-	if len(restricted)-restricted.countErasures() > maxRestrictedFloorCount {
+	if len(restricted)-restricted.countFloors(HistoryFloor.IsErasure) > maxRestrictedFloorCount {
 		return lower.AddFloors(upper...)
 	}
 	return restricted

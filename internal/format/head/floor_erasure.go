@@ -12,7 +12,7 @@ import (
 )
 
 // The floor of an erasure is wider than the erased keys in an index, where it must not name them, and once it
-// has been joined with another. It then has a fingerprint: a Bloom filter of the first elements of the erased entries.
+// has been joined with another. It then has a fingerprint: a Bloom filter of the first elements of the erased entries, or of the erased parents.
 // That is stored as the Offset of a Pattern without an Infix, which selects keys as if it were 0.
 
 const (
@@ -110,6 +110,37 @@ func (f HistoryFloor) findGroup() (_ floorGroup, isGrouped bool) {
 	return floorGroup{keys: f.Keys}, true
 }
 
+// getParentFingerprint returns the fingerprint of the parent that has all of keys, or else fullFingerprint.
+func getParentFingerprint(keys keyrange.Range) uint64 {
+	// A part of a parent's key would seem complete without a further byte.
+	if length, isGrouped := findParentEnd(keys.Start + "\x00"); isGrouped && length <= len(keys.Start) && keyrange.ForPrefix(keys.Start[:length]).ContainsRange(keys) {
+		return computeFingerprint(keys.Start[:length])
+	}
+	return fullFingerprint
+}
+
+// getErasedParents returns the fingerprint of the parents in which f, an erasure, may have destroyed keys.
+func (f HistoryFloor) getErasedParents() uint64 {
+	if f.Removal == RemovalJoined && strings.HasPrefix(f.Keys.Start, groupPrefix) {
+		return f.getFingerprint()
+	}
+	return getParentFingerprint(f.Keys)
+}
+
+// mayCoverParent reports false only if keys are in one parent, and f joins the erasures of others.
+func (f HistoryFloor) mayCoverParent(keys keyrange.Range) bool {
+	if f.Removal != RemovalJoined {
+		return true
+	}
+	fingerprint := getParentFingerprint(keys)
+	return fingerprint == fullFingerprint || fingerprint&^f.getErasedParents() == 0
+}
+
+// isErasedRange reports whether f is an erasure outside the indexes, whose floors have a limit of their own.
+func (f HistoryFloor) isErasedRange() bool {
+	return f.IsErasure() && !strings.HasPrefix(f.Keys.Start, IndexEntryPrefix)
+}
+
 // mayHideEntries reports false only if the fingerprint of f excludes all of keys.
 func (f HistoryFloor) mayHideEntries(keys keyrange.Range) bool {
 	fingerprint := f.getFingerprint()
@@ -145,7 +176,7 @@ func (floors HistoryFloors) markTrimmedAsErased(purge Purge, maxFloorCount int) 
 func (floors HistoryFloors) limitFloors(maxFloorCount int) HistoryFloors {
 	for {
 		first, second, found := floors.findOldestOfGroup()
-		if !found && floors.countErasures() <= maxFloorCount {
+		if !found && floors.countFloors(HistoryFloor.isErasedRange) <= maxFloorCount {
 			return floors
 		}
 		if !found {
@@ -155,9 +186,9 @@ func (floors HistoryFloors) limitFloors(maxFloorCount int) HistoryFloors {
 	}
 }
 
-func (floors HistoryFloors) countErasures() (count int) {
+func (floors HistoryFloors) countFloors(isSelected func(HistoryFloor) bool) (count int) {
 	for _, floor := range floors {
-		if floor.IsErasure() {
+		if isSelected(floor) {
 			count++
 		}
 	}
@@ -186,7 +217,7 @@ func (floors HistoryFloors) findOldestOfGroup() (first, second int, found bool) 
 func (floors HistoryFloors) findClosestNeighbors() (first, second int) {
 	maxLength, minTimestamp, previous := -1, uint64(0), -1
 	for index, floor := range floors {
-		if !floor.IsErasure() {
+		if !floor.isErasedRange() {
 			continue
 		}
 		if previous >= 0 {
@@ -208,7 +239,7 @@ func (f HistoryFloor) joinFloor(other HistoryFloor) HistoryFloor {
 		joined.Removal, joined.Pattern = min(f.Removal, other.Removal), f.Pattern
 		joined.Pattern.Offset |= other.getFingerprint()
 	} else {
-		joined.Pattern.Offset = fullFingerprint
+		joined.Pattern.Offset = f.getErasedParents() | other.getErasedParents()
 	}
 	return joined
 }

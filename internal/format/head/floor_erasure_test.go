@@ -87,3 +87,33 @@ func TestNarrowFloorsAreBoundedAndCoverTheirKeys(t *testing.T) {
 		}
 	}
 }
+
+func TestJoinedFloorsOfParentsSpareMostOtherParents(t *testing.T) {
+	const parentCount = 8 * maxFloorCount
+	getKeys := func(number int) keyrange.Range {
+		key, err := tuple.EncodeTuple(tuple.Tuple{"orgs", 1, fmt.Sprintf("org-%04d", number)})
+		if err != nil {
+			t.Fatal(err)
+		}
+		return keyrange.ForPrefix(groupPrefix + key)
+	}
+	var floors HistoryFloors
+	for number := 0; number < parentCount; number += 2 {
+		floors = floors.AddFloors(HistoryFloor{Keys: getKeys(number), Timestamp: uint64(number + 1), Removal: RemovalErased}).limitFloors(maxFloorCount)
+	}
+	refusedCount := 0
+	for number := 0; number < parentCount; number += 2 {
+		erased := getKeys(number)
+		for _, keys := range []keyrange.Range{erased, keyrange.ForKey(erased.Start + "r"), keyrange.ForPrefix(erased.Start[:len(erased.Start)-2])} {
+			if timestamp := floors.GetMinTimestamp(keys, FloorFilter{}); timestamp <= uint64(number) {
+				t.Fatalf("keys=%q: minTimestamp=%d, expected at least %d", keys, timestamp, number+1)
+			}
+		}
+		if floors.GetMinTimestamp(getKeys(number+1), FloorFilter{}) != 0 {
+			refusedCount++
+		}
+	}
+	if t.Logf("refusedCount=%d of %d", refusedCount, parentCount/2); refusedCount > parentCount/2/20 {
+		t.Errorf("refusedCount=%d, expected at most 5%% of the %d other parents", refusedCount, parentCount/2)
+	}
+}

@@ -45,6 +45,8 @@ type RemovalCall struct {
 	Status Status
 	// IsUnavailable means that the error was ErrHistoryUnavailable.
 	IsUnavailable bool
+	// IsUnderJoinedFloor means that a head then had one floor above Timestamp for several erasures and the keys between them, some of which are in Keys.
+	IsUnderJoinedFloor bool
 	// HasExistingKey means that the error was ErrKeyExists.
 	HasExistingKey bool
 	Keys           keyrange.Range
@@ -95,7 +97,7 @@ func CheckRemovals(calls []*RemovalCall, storedValues map[string]string) []Viola
 		m.applyCommit(call)
 	}
 	for _, call := range calls {
-		if call.IsUnavailable && !m.needsRemovedVersion(call) {
+		if call.IsUnavailable && (call.Timestamp == 0 || !call.IsUnderJoinedFloor) && !m.needsRemovedVersion(call) {
 			m.addViolation(call, "found the history unavailable without a removal of a version that it needs")
 		}
 		switch {

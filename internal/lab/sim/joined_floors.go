@@ -10,26 +10,29 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
 	"github.com/nuvola-fleet/ledger/objectstore"
+	"github.com/nuvola-fleet/ledger/table"
 )
 
-// isRefusedByJoinedFloor reports whether err refuses a restore or an export of the tenant while a stored floor joins the erasures on both sides of its keys.
+// isRefusedByJoinedFloor reports whether err refuses a call that needs the tenant's history, and a joined floor hides a part of that.
 func (c *tenantClient) isRefusedByJoinedFloor(callName string, err error) bool {
-	if !errors.Is(err, ledger.ErrHistoryUnavailable) || callName != "restore" && callName != "export" {
-		return false
-	}
-	ctx, keys := context.Background(), keyrange.ForPrefix(getTenantPrefix(c.name))
+	return (errors.Is(err, ledger.ErrHistoryUnavailable) || errors.Is(err, table.ErrParentChanged)) && slices.Contains([]string{"restore", "export", "import", "cancel"}, callName) &&
+		c.hasJoinedFloor(keyrange.ForPrefix(getTenantPrefix(c.name)), 0)
+}
+
+// hasJoinedFloor reports whether a head has joined erasures into a floor above timestamp that applies to one of keys. It also covers keys that were not erased.
+func (s *simulation) hasJoinedFloor(keys keyrange.Range, timestamp uint64) bool {
+	ctx := context.Background()
 	for token, isFirst := "", true; isFirst || token != ""; isFirst = false {
-		page, err := c.store.ListObjects(ctx, "", token)
-		c.reportError("listing of the store", err)
+		page, err := s.store.ListObjects(ctx, "", token)
+		s.reportError("listing of the store", err)
 		for _, info := range page.Objects {
 			if !strings.Contains(info.Name, "/heads/") {
 				continue
 			}
-			object, _ := c.store.GetObject(ctx, info.Name, objectstore.NoETag) // An empty body does not decode.
+			object, _ := s.store.GetObject(ctx, info.Name, objectstore.NoETag) // An empty body does not decode.
 			if h, err := head.DecodeAnyHead(object.Body); err == nil && h.Keys.OverlapsRange(keys) && slices.ContainsFunc(h.HistoryFloors, func(floor head.HistoryFloor) bool {
-				return floor.Removal == head.RemovalJoined && floor.OverlapsRange(keys)
+				return floor.Removal == head.RemovalJoined && floor.Timestamp > timestamp && floor.OverlapsRange(keys)
 			}) {
-				c.countEvent("joined_floor_refusal")
 				return true
 			}
 		}

@@ -199,6 +199,7 @@ func (s *removalRun) runCall(instanceIndex int, call *checker.RemovalCall, execu
 		call.Status = checker.StatusOK
 	case errors.Is(err, ledger.ErrHistoryUnavailable):
 		call.Status, call.IsUnavailable = checker.StatusRefused, true
+		call.IsUnderJoinedFloor = s.hasJoinedFloor(keyrange.Range{Start: keyrange.UserNamespace + call.Keys.Start, End: keyrange.UserNamespace + call.Keys.End}, call.Timestamp)
 	case errors.Is(err, ledger.ErrRetryable) || errors.Is(err, ledger.ErrKeyExists):
 		call.Status, call.HasExistingKey = checker.StatusRefused, errors.Is(err, ledger.ErrKeyExists)
 	default:

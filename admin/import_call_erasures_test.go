@@ -1,0 +1,60 @@
+package admin_test
+
+import (
+	"errors"
+	"io"
+	"strings"
+	"testing"
+	"testing/synctest"
+
+	"github.com/nuvola-fleet/ledger"
+	"github.com/nuvola-fleet/ledger/admin"
+	"github.com/nuvola-fleet/ledger/internal/lab/jobtest"
+	"github.com/nuvola-fleet/ledger/objectstore/memstore"
+)
+
+func TestImportPassesOnErasureOfCallResult(t *testing.T) {
+	getOptions := func(key string) []ledger.TransactionOption {
+		return []ledger.TransactionOption{ledger.WithIdempotencyKey(key), ledger.WithIdempotencyPrefix("calls/")}
+	}
+	runCall := func(t *testing.T, db *ledger.DB, key, result string) string {
+		commit, err := db.RunTransaction(t.Context(), func(tx *ledger.Tx) error {
+			tx.SetResult([]byte(result))
+			return nil
+		}, getOptions(key)...)
+		mustSucceed(t, err)
+		return string(commit.Result)
+	}
+	for name, erase := range map[string]func(*testing.T, *ledger.DB) error{
+		"records": func(t *testing.T, db *ledger.DB) error {
+			return errors.Join(db.EraseIdempotencyRecord(t.Context(), append(getOptions("copied"), jobtest.WithNewID())...),
+				db.EraseIdempotencyRecord(t.Context(), append(getOptions("shared"), jobtest.WithNewID())...))
+		},
+		"range": func(t *testing.T, db *ledger.DB) error {
+			return db.EraseRange(t.Context(), ledger.KeyRange{Prefix: "calls/"}, jobtest.WithNewID())
+		},
+	} {
+		for _, hasHistory := range []bool{false, true} {
+			t.Run(name, func(t *testing.T) {
+				synctest.Test(t, func(t *testing.T) {
+					ctx, store := t.Context(), memstore.NewStore()
+					source, destination := openDatabase(t, memstore.NewStore()), openDatabase(t, store)
+					runCall(t, source, "copied", "secret-result")
+					mustSucceed(t, getError(importText(ctx, store, exportDatabase(t, source, admin.ExportOptions{}))))
+					runCall(t, source, "shared", "source's result")
+					runCall(t, destination, "shared", "own result")
+					var export strings.Builder
+					report, err := admin.ExportRecords(ctx, source, &export, admin.ExportOptions{History: hasHistory})
+					mustSucceed(t, errors.Join(err, erase(t, source)))
+					increment := exportDatabase(t, source, admin.ExportOptions{History: hasHistory, Since: report.Timestamp})
+					options := admin.ImportOptions{JobID: "chain", Overwrite: true, Increments: []io.ReadSeeker{strings.NewReader(increment)}}
+					mustSucceed(t, getError(admin.ImportRecords(ctx, store, strings.NewReader(export.String()), options)))
+					requireNoRemnant(t, store, "secret-result")
+					if result := runCall(t, destination, "shared", "repeated"); result != "own result" {
+						t.Errorf("result=%q, expected the replay of the destination's own call", result)
+					}
+				})
+			})
+		}
+	}
+}
