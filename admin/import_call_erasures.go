@@ -17,10 +17,22 @@ import (
 )
 
 // The expiry of an idempotency record concerns only its own database, and so does the record of another call with the same key.
-// An import therefore passes on only erasures, and only to a record that has the erased value.
+// An import therefore passes on only erasures, and only to a copy: an import has put the erased value, whereas a call inserts its record.
 
-// erasedCalls has the digests of the erased values of each idempotency record.
-type erasedCalls map[string][]head.Digest
+// erasedCalls has the erased values of each idempotency record.
+type erasedCalls map[string][]erasedResult
+
+type erasedResult struct {
+	digest      head.Digest
+	transaction tree.TransactionID
+}
+
+// isCopy reports whether an import has written record, or a load has stored it, from one of calls.
+func (calls erasedCalls) isCopy(record *tree.Entry) bool {
+	return read.HasValue(record) && slices.ContainsFunc(calls[record.Key], func(erased erasedResult) bool {
+		return erased.digest == sha256.Sum256([]byte(record.Value)) && (record.Flags&tree.FlagUpdated != 0 || record.Transaction == erased.transaction)
+	})
+}
 
 // findErasedCalls returns the idempotency records that one export of c has, and that a later one reports as erased.
 func (c *exportChain) findErasedCalls() (erasedCalls, error) {
@@ -38,7 +50,8 @@ func (c *exportChain) findErasedCalls() (erasedCalls, error) {
 		_, err := input.readRecords(c.wallTime, index > 0, func(record tree.Entry) error {
 			if !record.IsTombstone() && txn.IsRecordKey(record.Key) &&
 				record.Timestamp < max(c.erasedKeys[removal.ComputeKeyDigest(record.Key)], floors.GetErasureTimestamp(record.Key)) {
-				calls[strings.Clone(record.Key)] = append(calls[record.Key], sha256.Sum256([]byte(record.Value)))
+				key := strings.Clone(record.Key)
+				calls[key] = append(calls[key], erasedResult{sha256.Sum256([]byte(record.Value)), record.Transaction})
 			}
 			return nil
 		})
@@ -60,7 +73,7 @@ func (calls erasedCalls) eraseCalls(ctx context.Context, job *jobs.Job) error {
 		_, err := job.RunBatch(ctx, func(batch *jobs.Batch) error {
 			stored, err := batch.Transaction.GetEntries(batch.Context, batchKeys...)
 			for _, record := range stored {
-				if read.HasValue(&record) && record.Timestamp <= job.Cutoff && slices.Contains(calls[record.Key], sha256.Sum256([]byte(record.Value))) {
+				if record.Timestamp <= job.Cutoff && calls.isCopy(&record) {
 					batch.Transaction.AddWrite(head.Write{Operation: head.OperationDelete, Key: record.Key})
 				}
 			}
@@ -75,5 +88,8 @@ func (calls erasedCalls) eraseCalls(ctx context.Context, job *jobs.Job) error {
 	if err != nil {
 		return err
 	}
-	return remover.EraseVersions(ctx, []head.Purge{{Ranges: ranges, MaxTimestamp: job.Cutoff, MaxEndTimestamp: endTimestamp}})
+	if err := remover.EraseVersions(ctx, []head.Purge{{Ranges: ranges, MaxTimestamp: job.Cutoff, MaxEndTimestamp: endTimestamp}}); err != nil {
+		return err
+	}
+	return remover.FinishImplicitErasure(ctx)
 }

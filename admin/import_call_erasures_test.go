@@ -41,7 +41,7 @@ func TestImportPassesOnErasureOfCallResult(t *testing.T) {
 					source, destination := openDatabase(t, memstore.NewStore()), openDatabase(t, store)
 					runCall(t, source, "copied", "secret-result")
 					mustSucceed(t, getError(importText(ctx, store, exportDatabase(t, source, admin.ExportOptions{}))))
-					runCall(t, source, "shared", "source's result")
+					runCall(t, source, "shared", "own result")
 					runCall(t, destination, "shared", "own result")
 					var export strings.Builder
 					report, err := admin.ExportRecords(ctx, source, &export, admin.ExportOptions{History: hasHistory})

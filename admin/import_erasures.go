@@ -17,7 +17,7 @@ func addErasedKeys(timestamps map[removal.KeyDigest]uint64, lines []exportErased
 }
 
 func selectErasures(floors head.HistoryFloors) head.HistoryFloors {
-	return slices.DeleteFunc(slices.Clone(floors), func(floor head.HistoryFloor) bool { return floor.Removal < head.RemovalJoined })
+	return slices.DeleteFunc(slices.Clone(floors), func(floor head.HistoryFloor) bool { return floor.Removal <= head.RemovalTrimmed })
 }
 
 // erasureFilter drops the versions that had ended at the floor of an erasure. Such an erasure

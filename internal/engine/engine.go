@@ -201,11 +201,7 @@ func (e *Engine) RunUnboundedOperation(ctx context.Context, name string, run fun
 		if err := e.prepareMaintenance(ctx, name); err != nil {
 			return err
 		}
-		err := e.resolver.Tasks.RunUntilClosed(ctx, run)
-		if isComplete := err == nil || errors.Is(err, failure.ErrConcurrentWrite); !isComplete || !isErasure(name) {
-			return err
-		}
-		return errors.Join(err, e.resolver.Tasks.RunUntilClosed(ctx, e.resolver.Store.FinishErasure))
+		return e.resolver.Tasks.RunUntilClosed(ctx, run)
 	})
 }
 

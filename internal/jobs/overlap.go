@@ -56,7 +56,7 @@ func finishRemovals(ctx context.Context, e *engine.Engine, scope keyrange.Set) e
 		return readOverlappingJobs(run, removalDefinitionPrefix, scope)
 	})
 	for _, removal := range removals {
-		if _, err := ResumeJob(ctx, e, removal.ID); err != nil && !errors.Is(err, ErrCanceled) && !errors.Is(err, failure.ErrConcurrentWrite) {
+		if _, err := ResumeJob(ctx, e, removal.ID); err != nil && !errors.Is(err, ErrCanceled) && !errors.Is(err, failure.ErrConcurrentWrite) && !errors.Is(err, failure.ErrVersionedBucket) {
 			return fmt.Errorf("finish the earlier job %q: %w", removal.ID, err)
 		}
 	}

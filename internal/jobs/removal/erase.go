@@ -107,22 +107,30 @@ func (r Remover) EraseInternalKeys(ctx context.Context, keys ...string) error {
 // EraseVersions is the one routine of every erasure and drop, in a primary and in a standby. It returns when no stored object has
 // a version that the purges select, and no read can return one. Each stage is complete before the next
 // starts, so a repetition can still derive the keys of a stage from the versions of a later one.
+// The store's own copies remain until the end of the job, which may have called it several times. See EraseDefinition.
 func (r Remover) EraseVersions(ctx context.Context, stages ...[]head.Purge) error {
-	if err := r.RunErasure(ctx, stages...); !errors.Is(err, failure.ErrVersionedBucket) {
+	if err := r.eraseStages(ctx, stages); err != nil {
 		return err
 	}
-	return nil // The job must complete. Its operation reports the bucket.
+	return r.eraseStartKeys(ctx, slices.Concat(stages...))
 }
 
 // RunErasure is EraseVersions for a caller without a job. It returns ErrVersionedBucket if only old object versions remain.
 func (r Remover) RunErasure(ctx context.Context, stages ...[]head.Purge) error {
-	if err := r.eraseStages(ctx, stages); err != nil {
-		return err
-	}
-	if err := r.eraseStartKeys(ctx, slices.Concat(stages...)); err != nil {
+	if err := r.EraseVersions(ctx, stages...); err != nil {
 		return err
 	}
 	return r.partitions.Store.FinishErasure(ctx)
+}
+
+// FinishImplicitErasure follows EraseVersions in an operation that has another purpose. It only logs ErrVersionedBucket.
+func (r Remover) FinishImplicitErasure(ctx context.Context) error {
+	err := r.partitions.Store.FinishErasure(ctx)
+	if errors.Is(err, failure.ErrVersionedBucket) {
+		r.partitions.Telemetry.ReportFailure(ctx, "erase versions", err)
+		return nil
+	}
+	return err
 }
 
 func (r Remover) eraseStages(ctx context.Context, stages [][]head.Purge) (err error) {

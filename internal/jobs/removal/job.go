@@ -1,6 +1,7 @@
 package removal
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -78,14 +79,15 @@ func RunRemoval(ctx context.Context, e *engine.Engine, request jobs.Request, che
 
 // finishPlan is a jobs.Handler.CleanUp, so every call that finds the job complete reports the values that it has kept.
 func finishPlan(ctx context.Context, e *engine.Engine, record jobs.Record) error {
-	if err := EraseDefinition(ctx, e, record); err != nil {
-		return err
+	erasureErr := EraseDefinition(ctx, e, record)
+	if erasureErr != nil && !errors.Is(erasureErr, failure.ErrVersionedBucket) {
+		return erasureErr
 	}
 	var result Result
 	if err := json.Unmarshal(record.Result, &result); err != nil || result.RewrittenCount == 0 {
-		return err
+		return cmp.Or(err, erasureErr)
 	}
-	return fmt.Errorf("%w: job %q is complete, and has kept the later values of %d keys; remove those with a new job ID", failure.ErrConcurrentWrite, record.ID, result.RewrittenCount)
+	return errors.Join(fmt.Errorf("%w: job %q is complete, and has kept the later values of %d keys; remove those with a new job ID", failure.ErrConcurrentWrite, record.ID, result.RewrittenCount), erasureErr)
 }
 
 // runPlan is a jobs.Runner.
@@ -164,21 +166,22 @@ func NewJobPurge(timestamp uint64) head.Purge {
 	return head.Purge{Ranges: keyrange.Set{keys}, Scope: keys, Removal: head.RemovalJobCleanup, MaxTimestamp: timestamp, MaxEndTimestamp: timestamp}
 }
 
-// EraseDefinition is a jobs.Handler.CleanUp that leaves only the digest of an erased scope.
+// EraseDefinition is a jobs.Handler.CleanUp that leaves only the digest of an erased scope. It then
+// removes the store's own copies, whichever call has completed the job, or returns ErrVersionedBucket.
 func EraseDefinition(ctx context.Context, e *engine.Engine, record jobs.Record) error {
 	if !record.Kind.IsErasure() {
 		return nil
 	}
 	r, purges := NewRemover(e), []head.Purge{NewJobPurge(record.UpdateTimestamp)}
 	err := r.prepareErasure(ctx, purges)
-	if errors.Is(err, failure.ErrReadOnly) {
-		return nil // A replay succeeds there too. The next erasure removes the definition.
-	}
 	if err == nil {
 		_, err = r.runPurges(ctx, purges, maxErasureStepCount)
 	}
-	if err != nil {
+	if err == nil {
+		err = r.sweepObjects(ctx, purges)
+	}
+	if err != nil && !errors.Is(err, failure.ErrReadOnly) { // A replay succeeds there too. The next erasure removes the definition.
 		return err
 	}
-	return r.sweepObjects(ctx, purges)
+	return r.partitions.Store.FinishErasure(ctx)
 }

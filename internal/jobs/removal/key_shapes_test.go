@@ -56,7 +56,7 @@ func TestFeedHasChangesOfKeyWithShapeOfMarker(t *testing.T) {
 
 func TestImportWritesAndDeletesKeyWithShapeOfMarker(t *testing.T) {
 	for _, hasHistory := range []bool{false, true} {
-		runInDatabase(t, func(t *testing.T, source *database) {
+		runInDatabase(t, func(_ *testing.T, source *database) {
 			destination := source.createOtherDatabase()
 			destination.putValue("existing", "1")
 			source.putValue(markerShapedKey, "release")
@@ -78,7 +78,7 @@ func TestImportWritesAndDeletesKeyWithShapeOfMarker(t *testing.T) {
 
 // The marker of the expired key would have the key of the destination's value.
 func TestMarkerReplacesNoValue(t *testing.T) {
-	runInDatabase(t, func(t *testing.T, source *database) {
+	runInDatabase(t, func(_ *testing.T, source *database) {
 		destination, collidingKey := source.createOtherDatabase(), strings.TrimSuffix(appendShapedKey, "012")+"g12"
 		destination.putValue(collidingKey, "kept")
 		source.requireError(source.db.DeclareRetention("builds/", ledger.Retention{MaxAge: time.Hour}), nil)

@@ -3,6 +3,8 @@ package schema
 import (
 	"context"
 	"errors"
+	"maps"
+	"slices"
 
 	"github.com/nuvola-fleet/ledger/internal/base/failure"
 	"github.com/nuvola-fleet/ledger/internal/catalog"
@@ -62,19 +64,24 @@ func ScrubAllManifests(ctx context.Context, e *engine.Engine) error {
 	if err != nil {
 		return err
 	}
-	if e.GetResolver().Partitions.Directory.RefuseStandby() != nil {
-		purges, err := c.ListScrubPurges(c.Timestamp, func(_ string, table *catalog.StoredTable) bool { return table.ManifestScrubVersion != 0 })
-		if err != nil || len(purges) == 0 {
-			return err
+	remover, isStandby := removal.NewRemover(e), e.GetResolver().Partitions.Directory.RefuseStandby() != nil
+	purges, err := c.ListScrubPurges(c.Timestamp, func(_ string, table *catalog.StoredTable) bool {
+		return isStandby && table.ManifestScrubVersion != 0 || !isStandby && table.HasStaleManifests()
+	})
+	switch {
+	case err != nil || len(purges) == 0:
+		return err
+	case isStandby:
+		err = remover.EraseVersions(ctx, purges)
+	default:
+		for _, name := range slices.Sorted(maps.Keys(c.Tables)) {
+			err = errors.Join(err, scrubManifests(ctx, e, c, name))
 		}
-		return removal.NewRemover(e).EraseVersions(ctx, purges)
 	}
-	for name := range c.Tables {
-		if err := scrubManifests(ctx, e, c, name); err != nil && !errors.Is(err, failure.ErrReadOnly) {
-			return err
-		}
+	if err != nil && !errors.Is(err, failure.ErrReadOnly) {
+		return err
 	}
-	return nil
+	return remover.FinishImplicitErasure(ctx)
 }
 
 func loadCatalog(ctx context.Context, e *engine.Engine) (c *catalog.Catalog, err error) {

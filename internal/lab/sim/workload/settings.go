@@ -32,6 +32,7 @@ func GetInstanceOptions(seed uint64, instanceIndex int) []ledger.Option {
 		c.DedicatedStatus = own.DrawBool(DrawElement(shared, 0, 0, 0.5, 1))
 		c.DeclineCombinerRole = own.DrawBool(DrawElement(shared, 0, 0, 0.3, 0.7))
 		c.MaxErasureFloorCount = DrawElement(shared, 1, 2, c.MaxErasureFloorCount)
+		c.MaxDenseCutHeadCount = DrawElement(shared, 0, 2, c.MaxDenseCutHeadCount, c.MaxDenseCutHeadCount)
 		if hasMergeFunction(instanceIndex) {
 			c.MergeFunctions[config.MergeID{Name: mergeFunctionName, Version: mergeFunctionVersion}] = checker.MergeValues
 		}
