@@ -11,7 +11,7 @@ import (
 )
 
 // BuildIndex adds the index to a table that is in use, and returns when it is
-// ready. If the index is ready already, it only applies a new WithPagination. It returns
+// ready. If the index is ready already, it only applies a new WithPagination, and the zero values of OnField to an index of format 3. It returns
 // ErrIndexDropped, and changes nothing, if the index has been dropped. It does nothing for a dropped table, whose next write creates the index.
 //
 // It first waits, and changes nothing, while instances that write the table
@@ -37,6 +37,9 @@ func buildIndex(ctx context.Context, db *ledger.DB, d *catalog.IndexDeclaration,
 		}
 		if err == nil && d.ConvertsFunction {
 			err = schema.ConvertIndex(ctx, e, d, options)
+		}
+		if err == nil {
+			err = schema.AddZeroTexts(ctx, e, d)
 		}
 		return err
 	})

@@ -72,7 +72,7 @@ func NewBulkLoad(options BulkLoadOptions, tables ...Declaration) *BulkLoad {
 		options.MaxDuplicateCount = defaultMaxDuplicateCount
 	}
 	l := &BulkLoad{
-		options: options, catalog: &catalog.Catalog{Format: catalog.Format, Version: 1, Tables: map[string]*catalog.StoredTable{}},
+		options: options, catalog: &catalog.Catalog{Format: catalog.Format, Version: 1, HasFormat4: true, Tables: map[string]*catalog.StoredTable{}},
 		tables: map[*catalog.TableDeclaration]*catalog.BoundTable{}, sorters: map[string]*bulk.Sorter{},
 	}
 	l.failure, l.recordFailure = context.WithCancelCause(context.Background())
@@ -254,7 +254,9 @@ func (l *BulkLoad) checkPartition(ctx context.Context, start string, sorter *bul
 	duplicates.load = l
 	var e codec.Encoder
 	err := l.visitPartition(ctx, start, sorter, func(entry tree.Entry) error {
-		duplicates.addEntry(entry)
+		if duplicates.addEntry(entry); entry.Key == catalog.Key {
+			entry.Value = l.catalog.EncodeAsFormat3() // A load that version 0.5 has begun must get the same digest.
+		}
 		e.Bytes = e.Bytes[:0]
 		e.PutString(entry.Key)
 		e.PutString(entry.Value)

@@ -29,7 +29,8 @@ const (
 
 // OnField adds a field of the record's value to a declared index. path has Go field names and map keys, as in "Address.City"
 // or "Labels.env", and is empty for the whole value. "[]" selects each element of a slice or each key of a map, as in "Teams[]" or
-// "Grants[].Role", and makes the index multivalued. A field that is absent or null in the stored JSON has the zero value.
+// "Grants[].Role", and makes the index multivalued. A field that is absent or null in the stored JSON has the zero value,
+// which for a type with MarshalText is the text of its zero value.
 func OnField(path string, transforms ...Transform) IndexOption {
 	return newFieldOption(indexfield.Source{Path: path}, transforms)
 }

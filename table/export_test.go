@@ -2,7 +2,9 @@ package table
 
 import (
 	"context"
+	"encoding/json"
 	"strconv"
+	"strings"
 
 	"github.com/nuvola-fleet/ledger"
 	"github.com/nuvola-fleet/ledger/internal/catalog"
@@ -61,5 +63,16 @@ func RecordTableDrops(ctx context.Context, db *ledger.DB, count int) error {
 // RegisterTable records table in the catalog, and caches that, as the first write of db does.
 func RegisterTable(ctx context.Context, db *ledger.DB, table Declaration) error {
 	_, err := schema.RegisterNewTable(ctx, engine.UnwrapHandle(db), table.getDeclaration())
+	return err
+}
+
+// FillCatalog gives the catalog exactly size bytes, with a dropped index of the table called name.
+func FillCatalog(ctx context.Context, db *ledger.DB, name string, size int) error {
+	_, err := schema.EditCatalog(ctx, engine.UnwrapHandle(db), func(c *catalog.Catalog) (bool, error) {
+		c.Tables[name].Dropped = []catalog.DroppedIndex{{Name: "padding"}}
+		data, err := json.Marshal(c)
+		c.Tables[name].Dropped[0].Definition = strings.Repeat("x", size-len(data))
+		return true, err
+	})
 	return err
 }

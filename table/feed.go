@@ -158,6 +158,26 @@ func exportGap(gap feed.Gap) ledger.FeedGap {
 	return exported
 }
 
+// checkUndecodableVersion returns nil if a feed may report a gap in place of version, for which decode has returned decodeErr.
+// The record must have been deleted, or replaced by a value that decodes. Otherwise the program may be outdated, and must not skip it.
+func checkUndecodableVersion[T any](ctx context.Context, e *engine.Engine, version tree.Entry, decodeErr error, options ledger.FeedOptions, decode func(tree.Entry) (T, error)) error {
+	if !options.AcceptsRemovals {
+		return fmt.Errorf("%w; once that record is replaced or deleted, a feed with AcceptsRemovals continues", decodeErr)
+	}
+	state, err := e.GetReader().SelectCheckpoint(ctx, read.Options{})
+	if err != nil {
+		return err
+	}
+	current, err := e.GetReader().GetEntry(ctx, version.Key, state)
+	if err != nil || current.IsTombstone() {
+		return err
+	}
+	if _, err := decode(current); err != nil {
+		return fmt.Errorf("%w; replace or delete that record to continue the feed", decodeErr)
+	}
+	return nil
+}
+
 // followSelection first checks the key type of table, unless that is nil.
 func followSelection[T any](
 	ctx context.Context, db *ledger.DB, options ledger.FeedOptions, table *catalog.TableDeclaration, decode func(tree.Entry) (T, error), selection feed.Selection,
@@ -171,11 +191,17 @@ func followSelection[T any](
 		}
 		var decodeErr error
 		err := feed.FollowChanges(ctx, e.GetReader(), selection, feed.Options[ledger.Timestamp](options), func(batch feed.Batch) bool {
-			exported := ledger.FeedBatch[T]{Changes: make([]T, len(batch.Changes)), Checkpoint: ledger.Timestamp(batch.Checkpoint), Cursor: batch.Cursor}
-			for index, version := range batch.Changes {
-				if exported.Changes[index], decodeErr = decode(version); decodeErr != nil {
+			exported := ledger.FeedBatch[T]{Changes: make([]T, 0, len(batch.Changes)), Checkpoint: ledger.Timestamp(batch.Checkpoint), Cursor: batch.Cursor}
+			for _, version := range batch.Changes {
+				change, err := decode(version)
+				if err == nil {
+					exported.Changes = append(exported.Changes, change)
+					continue
+				}
+				if decodeErr = checkUndecodableVersion(ctx, e, version, err, options, decode); decodeErr != nil {
 					return false
 				}
+				exported.Gaps = append(exported.Gaps, exportGap(feed.Gap{Keys: keyrange.ForPrefix(version.Key), Timestamp: version.Timestamp}))
 			}
 			for _, gap := range batch.Gaps {
 				exported.Gaps = append(exported.Gaps, exportGap(gap))

@@ -19,6 +19,9 @@ import (
 
 // checkKeysInRun calls readKeys, which reports whether it has decoded a stored key, as a part of run.
 func (c *collection[K, V]) checkKeysInRun(run *engine.Run, readKeys func() (hasKey bool, err error)) error {
+	if c.table != nil {
+		indexing.RecordRead(run.Engine, c.table, run.Transaction != nil)
+	}
 	needsProof := c.table != nil && !indexing.DeclareKeyType(run, c.table)
 	hasKey, err := readKeys()
 	if err == nil && needsProof && !hasKey {
@@ -30,6 +33,7 @@ func (c *collection[K, V]) checkKeysInRun(run *engine.Run, readKeys func() (hasK
 // checkKeysInCall is checkKeysInRun outside a transaction. readKeys must declare the Fences of its options, and is repeated if one is outdated.
 func (c *collection[K, V]) checkKeysInCall(ctx context.Context, e *engine.Engine, options read.Options, readKeys func(read.Options) (hasKey bool, err error)) error {
 	for c.table != nil {
+		indexing.RecordRead(e, c.table, false)
 		fence, isFound := catalog.FindKeyTypeFence(e, c.table, options.AsOf)
 		if !isFound {
 			break

@@ -134,6 +134,7 @@ func (l listing[K, V]) runSnapshotRead(ctx context.Context, e *engine.Engine, qu
 			return err
 		}
 		if l.index != nil {
+			indexing.RecordRead(e, l.index.Table, false)
 			if r.index, err = catalog.BindReadableIndex(ctx, e, l.index, r.options.AsOf); err != nil {
 				return err
 			}

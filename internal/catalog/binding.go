@@ -38,7 +38,15 @@ func (c *Catalog) bindStoredIndex(d *IndexDeclaration, stored *StoredIndex) (*Bo
 		}
 		return nil, fmt.Errorf("%w: %v is declared as %q and stored as %q; %s", ErrSchemaMismatch, d, d.GetDefinition(), stored.Definition, advice)
 	}
+	if former := d.WithoutZeroTexts(); former != d && cmp.Or(stored.Conversion.Definition, stored.Definition) == former.GetDefinition() {
+		d = former
+	}
 	return &BoundIndex{d, Layout{Prefix: GetEntryPrefix(stored.ID)}, stored, c}, nil
+}
+
+// IsGettingZeroTexts reports whether x is being converted from its form WithoutZeroTexts, which some manifests may still have.
+func (x *BoundIndex) IsGettingZeroTexts() bool {
+	return x.Stored.Conversion.Definition != "" && x.HasStoredFields()
 }
 
 // BindIndex returns ErrIndexNotReady if c has d's table and not d.

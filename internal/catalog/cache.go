@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -13,6 +14,7 @@ import (
 	"github.com/nuvola-fleet/ledger"
 	"github.com/nuvola-fleet/ledger/internal/base/atomicmax"
 	"github.com/nuvola-fleet/ledger/internal/engine"
+	"github.com/nuvola-fleet/ledger/internal/format/codec"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
 	"github.com/nuvola-fleet/ledger/internal/read"
@@ -111,12 +113,28 @@ func ReplaceFencedCatalog(ctx context.Context, e *engine.Engine, version uint64)
 	return err
 }
 
+// ReadCatalogForEdit returns the catalog that run may change and pass to WriteNextVersion.
+func ReadCatalogForEdit(run *engine.Run) (*Catalog, error) {
+	c, err := ReadCatalog(run.Context, run.Transaction)
+	if err == nil {
+		c.HasFormat4 = run.Engine.GetResolver().Partitions.Directory.Format.HasFormat(codec.Format4)
+	}
+	return c, err
+}
+
 // WriteNextVersion stores c, which transaction has read, as the next version of the catalog.
 func (c *Catalog) WriteNextVersion(transaction *txn.Transaction) error {
 	c.Format, c.Version = Format, c.Version+1
 	transaction.RequireCommitAfter(c.MinNextTimestamp)
 	data, err := json.Marshal(c)
-	transaction.AddWrite(head.Write{Operation: head.OperationPut, Key: Key, Value: string(data)})
+	if c.sizeLimit != 0 && len(data) > c.sizeLimit {
+		return fmt.Errorf("%w: the definitions of all tables and indexes would take %d bytes, the limit is %d; drop some of them", ledger.ErrTooLarge, len(data), c.sizeLimit)
+	}
+	value := string(data)
+	if len(value) > ledger.MaxValueSize { // Version 0.5 has left no room for a drop.
+		value = strings.NewReplacer(`,"ready_timestamp":0`, "", `,"indexes":null`, "").Replace(value)
+	}
+	transaction.AddWrite(head.Write{Operation: head.OperationPut, Key: Key, Value: value})
 	return err
 }
 
@@ -124,7 +142,7 @@ func (c *Catalog) WriteNextVersion(transaction *txn.Transaction) error {
 func UpdateCatalog(ctx context.Context, e *engine.Engine, edit func(*Catalog) (bool, error)) (*Catalog, error) {
 	var c *Catalog
 	commit, err := e.RunTransaction(ctx, nil, func(tx *engine.Tx) (err error) {
-		if c, err = ReadCatalog(ctx, tx.GetTransaction()); err != nil {
+		if c, err = ReadCatalogForEdit(tx.GetRun()); err != nil {
 			return err
 		}
 		if isChanged, err := edit(c); err != nil || !isChanged {

@@ -20,6 +20,8 @@ const (
 	Format = 2
 	// maxDroppedTableCount bounds catalog.DroppedTables.
 	maxDroppedTableCount = 256
+	// maxGrownSize bounds a catalog with a new table or index. The rest of the value's limit is for the states of builds and drops.
+	maxGrownSize = ledger.MaxValueSize * 7 / 8
 )
 
 // Catalog is the stored schema of all tables. A cached catalog is immutable.
@@ -40,6 +42,10 @@ type Catalog struct {
 	Timestamp uint64 `json:"-"`
 	// MinNextTimestamp is what an edit requires the commit of the next version to exceed.
 	MinNextTimestamp uint64 `json:"-"`
+	// HasFormat4 lets an edit add indexes that version 0.5 cannot maintain.
+	HasFormat4 bool `json:"-"`
+	// sizeLimit, if set, is the most bytes with which an edit may store the next version.
+	sizeLimit int
 	// This version was first seen at loadedAt, which is LoadedSequence in the instance's order of events.
 	loadedAt       time.Time
 	LoadedSequence uint64 `json:"-"`
@@ -91,7 +97,7 @@ type StoredIndex struct {
 }
 
 // IndexConversion is set while the entries of a function index are compared with the declared Definition that
-// is to replace it. Only programs with that definition can store records. It began in the catalog's Version.
+// is to replace it, or while a declared index gets its zero texts. Only programs with that definition can store records. It began in the catalog's Version.
 type IndexConversion struct {
 	Definition string `json:"definition"`
 	Version    uint64 `json:"version"`
@@ -121,7 +127,7 @@ func (c *Catalog) AddTable(d *TableDeclaration) {
 	for _, index := range d.GetIndexes() {
 		c.AddIndex(table, index, tabletype.IndexReady)
 	}
-	c.Tables[d.Name] = table
+	c.Tables[d.Name], c.sizeLimit = table, maxGrownSize
 }
 
 // IsAggregate reports whether x is a count or a sum.
@@ -141,7 +147,11 @@ func (c *Catalog) IsTableNew(name string) bool {
 }
 
 func (c *Catalog) AddIndex(table *StoredTable, d *IndexDeclaration, state tabletype.IndexState) {
+	if !c.HasFormat4 {
+		d = d.WithoutZeroTexts()
+	}
 	c.LastIndexID++
+	c.sizeLimit = maxGrownSize
 	table.Dropped = slices.DeleteFunc(table.Dropped, d.matchesDropped)
 	stored := &StoredIndex{Name: d.Name, Definition: d.GetInitialDefinition(), ID: c.LastIndexID, State: state, Versioning: VersioningOff, Decoders: d.Fields.GetDecoders()}
 	if d.IsPaginated && state == tabletype.IndexReady {

@@ -72,7 +72,17 @@ func (d *IndexDeclaration) GetInitialDefinition() string {
 }
 
 func (d *IndexDeclaration) matchesDefinition(definition string) bool {
-	return definition == d.GetDefinition() || definition == d.GetInitialDefinition()
+	return definition == d.GetDefinition() || definition == d.GetInitialDefinition() || definition == d.WithoutZeroTexts().GetDefinition()
+}
+
+// WithoutZeroTexts returns d as it is stored before format 4, where an absent member of a type with MarshalText has the empty text. That may be d.
+func (d *IndexDeclaration) WithoutZeroTexts() *IndexDeclaration {
+	if d.Fields.WithoutZeroTexts() == d.Fields {
+		return d
+	}
+	former := *d
+	former.Fields = d.Fields.WithoutZeroTexts()
+	return &former
 }
 
 func (d *IndexDeclaration) matchesDropped(dropped DroppedIndex) bool {
@@ -125,6 +135,7 @@ func NewStoredDeclaration(info tabletype.CollectionInfo) *TableDeclaration {
 
 // ListSignatures returns the texts by which a writer announces d: that of its initial definition, and that of its final one if it differs.
 func (d *IndexDeclaration) ListSignatures() []string {
+	d = d.WithoutZeroTexts() // Version 0.5 announces and awaits this form.
 	return slices.Compact([]string{d.Name + " " + d.GetInitialDefinition(), d.Name + " " + d.GetDefinition()})
 }
 

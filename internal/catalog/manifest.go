@@ -143,7 +143,7 @@ func WriteManifest(t *txn.Transaction, old StoredRecord, next Manifest) {
 // CheckManifest fails if computed, the values that x's function returns for record, contradict those in its manifest.
 func (x *BoundIndex) CheckManifest(record StoredRecord, computed []string) error {
 	position := record.Manifest.FindSection(x)
-	if position < 0 {
+	if position < 0 || x.IsGettingZeroTexts() {
 		return nil
 	}
 	listed := record.Manifest[position].Values

@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"context"
+	"encoding/json"
 	"slices"
 
 	"github.com/nuvola-fleet/ledger/internal/engine"
@@ -49,4 +50,20 @@ func (t *StoredTable) lacksDecoders(d *IndexDeclaration) bool {
 	}
 	stored := t.FindIndex(d.Name)
 	return stored != nil && stored.Decoders == nil && d.matchesDefinition(stored.Definition)
+}
+
+// EncodeAsFormat3 returns the JSON of c without the parts that version 0.5 does not write.
+func (c *Catalog) EncodeAsFormat3() string {
+	former := *c
+	former.Tables = map[string]*StoredTable{}
+	for name, table := range c.Tables {
+		former.Tables[name] = &StoredTable{KeyType: table.KeyType, Dropped: table.Dropped, DropVersion: table.DropVersion}
+		for position, info := range table.DescribeIndexes() {
+			index := *table.Indexes[position]
+			index.Definition, index.Decoders = ParseDefinition(info).WithoutZeroTexts().GetDefinition(), nil
+			former.Tables[name].Indexes = append(former.Tables[name].Indexes, &index)
+		}
+	}
+	data, _ := json.Marshal(&former) // It has only strings and integers.
+	return string(data)
 }

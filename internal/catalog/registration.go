@@ -57,7 +57,7 @@ func registerTable(ctx context.Context, e *engine.Engine, d *TableDeclaration, i
 
 // AddTables registers those of declarations that the catalog lacks, in the transaction of a job.
 func AddTables(run *engine.Run, declarations ...*TableDeclaration) error {
-	c, err := ReadCatalog(run.Context, run.Transaction)
+	c, err := ReadCatalogForEdit(run)
 	if err != nil {
 		return err
 	}

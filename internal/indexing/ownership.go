@@ -56,7 +56,7 @@ func (e *entrySearch) addRecord(table *catalog.BoundTable, record catalog.Stored
 				return err
 			}
 			e.owned = index.AppendEntries(e.owned, recordKey, record.Manifest[position].Values)
-		case computeErr == nil && len(entries) <= maxCandidateCount:
+		case computeErr == nil && len(entries) <= maxCandidateCount && !index.IsGettingZeroTexts():
 			e.candidates = index.AppendEntries(e.candidates, recordKey, computed)
 		case e.unknownKeys[index] != nil:
 			e.unknownKeys[index][recordKey] = true

@@ -172,6 +172,7 @@ func (s *RunState) explainRefusal(refusal error) error {
 
 // BindIndex returns d if the run can read it, and declares its fence.
 func (s *RunState) BindIndex(d *catalog.IndexDeclaration) (*catalog.BoundIndex, error) {
+	RecordRead(s.Engine, d.Table, s.Transaction != nil)
 	if index, err := s.bindUnregisteredIndex(d); index != nil || err != nil {
 		return index, s.recordFailure(err)
 	}

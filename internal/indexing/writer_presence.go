@@ -14,10 +14,10 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/registry"
 )
 
-// WriterPresence tells index builds which declarations the instance writes with. It announces them
-// only beside the application's calls, so an idle or short-lived instance sends nothing.
+// WriterPresence tells index builds which declarations the instance may write with. It announces them only beside the application's calls,
+// from its first use of a table in a read-write transaction, so an idle, short-lived or read-only instance sends nothing.
 type WriterPresence struct {
-	// declarations maps a table's name to the *TableDeclaration of its last write.
+	// declarations maps a table's name to the *TableDeclaration of its last write or, failing that, of its first read.
 	declarations       sync.Map
 	InstanceID         uint64
 	initialization     sync.Once
@@ -38,6 +38,17 @@ func GetWriterPresence(e *engine.Engine) *WriterPresence {
 
 func GetWriters(e *engine.Engine) registry.Writers {
 	return registry.NewWriters(e.GetResolver().Store, e.GetResolver().Partitions.Directory.Names)
+}
+
+// RecordRead makes e announce d once it is a writer. It may write a table only rarely.
+func RecordRead(e *engine.Engine, d *catalog.TableDeclaration, isWriter bool) {
+	presence := engine.GetExtensionState[WriterPresence](e)
+	if _, isKnown := presence.declarations.Load(d.Name); !isKnown {
+		presence.declarations.LoadOrStore(d.Name, d)
+	}
+	if isWriter {
+		GetWriterPresence(e)
+	}
 }
 
 func (p *WriterPresence) recordWrite(d *catalog.TableDeclaration) {

@@ -55,10 +55,12 @@ func (s *Service) loadSlug(ctx context.Context, slug string) (versionKey, error)
 }
 
 // BuildIndexes builds the indexes that earlier releases lack and, once the upgrade is finalized, converts their
-// function indexes. It waits until their instances have stopped.
+// function indexes and builds the count. It waits until their instances have stopped.
 func BuildIndexes(ctx context.Context, db *ledger.DB, options table.BuildOptions) error {
 	var errs []error
-	for _, buildIndex := range []func(context.Context, *ledger.DB, table.BuildOptions) error{membersByFoldedEmail.BuildIndex, membersByEmail.BuildIndex, slugsByName.BuildIndex} {
+	for _, buildIndex := range []func(context.Context, *ledger.DB, table.BuildOptions) error{
+		membersByFoldedEmail.BuildIndex, membersByEmail.BuildIndex, slugsByName.BuildIndex, invitationCounts.BuildIndex,
+	} {
 		if err := buildIndex(ctx, db, options); !errors.Is(err, ledger.ErrUpgradePending) {
 			errs = append(errs, err)
 		}

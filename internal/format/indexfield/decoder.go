@@ -63,7 +63,8 @@ func (d *Definition) IsCanonical(encoded string, decoders []Decoder) bool {
 	elements, _ := tuple.DecodeTuple(encoded) // It is a result of ComputeValues.
 	for position, decoder := range decoders[:min(len(decoders), len(elements))] {
 		text, _ := elements[position].(string)
-		if decoder != DecoderPlain && (decoder != DecoderUUID || text != "" && !uuidPattern.MatchString(text)) {
+		isZero := text != "" && text == d.fields[position].zeroText
+		if decoder != DecoderPlain && !isZero && (decoder != DecoderUUID || text != "" && !uuidPattern.MatchString(text)) {
 			return false
 		}
 	}

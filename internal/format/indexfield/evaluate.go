@@ -1,6 +1,7 @@
 package indexfield
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -40,7 +41,7 @@ func (d *Definition) ComputeValues(key, value string, isSparse bool) (values []s
 			}
 			if isSparse && field.isInKey != d.usesValue {
 				zero, _ := field.encodeJSON(gjson.Result{}) // encodeElement has accepted the element type.
-				hasNonzeroField = hasNonzeroField || encoded != zero
+				hasNonzeroField = hasNonzeroField || encoded != zero && encoded != encodedEmptyText
 			}
 			indexValue += encoded //nolint:modernize // Most indexes have one field, which this does not copy.
 		}
@@ -154,14 +155,17 @@ func (f *Field) encodeKeyElement(key string) (string, error) {
 	return stringCodec.EncodeKey(f.transformText(text, false)), err
 }
 
-var stringCodec, _ = tuple.NewCodec[string]()
+var (
+	stringCodec, _   = tuple.NewCodec[string]()
+	encodedEmptyText = stringCodec.EncodeKey("")
+)
 
 // zeroTexts has the text of the zero value of each element type that tupletext.ParseElement converts.
 var zeroTexts = map[string]string{"integer": "0", "float": "0", "boolean": "false", "time": time.Time{}.Format(time.RFC3339)}
 
 // encodeJSON converts a JSON value to the element type of f. A number or boolean may be in quotes.
 func (f *Field) encodeJSON(value gjson.Result) (string, error) {
-	text := zeroTexts[f.elementType]
+	text := cmp.Or(f.zeroText, zeroTexts[f.elementType])
 	if value.Type != gjson.Null {
 		text = jsontype.UnquoteScalar(value.Raw)
 	}

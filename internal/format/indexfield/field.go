@@ -49,6 +49,8 @@ type Field struct {
 	// isQuoted means that a number or boolean has the JSON option "string".
 	isQuoted   bool
 	transforms []Transform
+	// zeroText is the result of MarshalText for the zero value of the field's type, which an absent or null member has. It needs format 4.
+	zeroText string
 	// decoder is not a part of the definition's text, because no index value depends on it.
 	decoder Decoder
 }
@@ -92,6 +94,9 @@ func (f *Field) String() string {
 	if f.isQuoted {
 		text.WriteString(":" + quotedText)
 	}
+	if f.zeroText != "" {
+		text.WriteString("=" + strconv.QuoteToASCII(f.zeroText))
+	}
 	for _, transform := range f.transforms {
 		text.WriteString("|" + string(transform))
 	}
@@ -106,6 +111,8 @@ type Definition struct {
 	usesValue  bool
 	text       string
 	decoders   []Decoder
+	// former is nil unless a field has a zeroText.
+	former *Definition
 }
 
 // NewDefinition combines fields. The multivalued ones must be in the elements of one array.
@@ -118,6 +125,9 @@ func NewDefinition(fields []Field) (*Definition, error) {
 				return nil, fmt.Errorf("field %v is in another array than an earlier field", &field)
 			}
 			d.sharedPath = path
+		}
+		if field.zeroText != "" && field.elementType != "string" {
+			return nil, fmt.Errorf("field %v of type %s has a zero text", &field, field.elementType)
 		}
 		for _, transform := range field.transforms {
 			if transformFunctions[transform] == nil || field.elementType != "string" {
@@ -132,7 +142,24 @@ func NewDefinition(fields []Field) (*Definition, error) {
 			d.decoders = append(d.decoders, field.decoder)
 		}
 	}
-	return d, nil
+	if !slices.ContainsFunc(fields, func(field Field) bool { return field.zeroText != "" }) {
+		return d, nil
+	}
+	formerFields := slices.Clone(fields)
+	for position := range formerFields {
+		formerFields[position].zeroText = ""
+	}
+	var err error
+	d.former, err = NewDefinition(formerFields)
+	return d, err
+}
+
+// WithoutZeroTexts returns the definition that the fields of d have before format 4. That is d, which may be nil, if they do not differ.
+func (d *Definition) WithoutZeroTexts() *Definition {
+	if d == nil || d.former == nil {
+		return d
+	}
+	return d.former
 }
 
 // String returns the stored form of d, such as "key0,value.emails[]|lower@1".
@@ -144,7 +171,7 @@ func (d *Definition) IsMultivalued() bool { return d.sharedPath != nil }
 // UsesValue reports whether a field is in the record's value, which must then be JSON.
 func (d *Definition) UsesValue() bool { return d.usesValue }
 
-var tokenPattern = regexp.MustCompile(`(,value|,key|\[\]|\{\}|[./#:|])("(?:[^"\\]|\\.)*"|[\w@-]*)`)
+var tokenPattern = regexp.MustCompile(`(,value|,key|\[\]|\{\}|[./#:|=])("(?:[^"\\]|\\.)*"|[\w@-]*)`)
 
 // maxSize is above the length of any array that fits into an index.
 const maxSize = 1 << 16
@@ -168,6 +195,8 @@ func ParseDefinition(text string, elementTypes []string) (*Definition, error) {
 			field.size, field.isQuoted = max(field.size, number), operand == quotedText
 		case string(stepEachElement):
 			field.path = append(field.path, step{kind: stepEachElement, length: number})
+		case "=":
+			field.zeroText, _ = strconv.Unquote(operand) // The final comparison detects a malformed text.
 		case "|":
 			field.transforms = append(field.transforms, Transform(operand))
 		default:

@@ -131,6 +131,8 @@ func (f *Field) resolveValuePath(t jsontype.Type, names []string, target reflect
 		return nil, newOwnEncoderError(t)
 	case target != reflect.TypeFor[string]():
 		return nil, fmt.Errorf("type %v is stored as the result of its MarshalText, so the index needs type string there, not %v", t.Go, target)
+	case !t.IsPointer:
+		f.zeroText = marshalText(reflect.Zero(t.Go))
 	}
 	return target, nil
 }

@@ -64,6 +64,9 @@ func ConvertIndex(ctx context.Context, e *engine.Engine, d *catalog.IndexDeclara
 	if err := catalog.RequireFormat(ctx, e, codec.Format3); err != nil {
 		return fmt.Errorf("%v is ready, and is not converted yet: %w", d, err)
 	}
+	if !e.GetResolver().Partitions.Directory.Format.HasFormat(codec.Format4) {
+		d = d.WithoutZeroTexts()
+	}
 	definition := d.GetDefinition()
 	isUnconverted := func(table *catalog.StoredTable) bool {
 		stored := table.FindIndex(d.Name)

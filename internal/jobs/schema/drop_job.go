@@ -69,7 +69,7 @@ func runDrop(ctx context.Context, e *engine.Engine, operationName string, reques
 	}
 	request.PrepareStart = func(context.Context) (func(*jobs.Batch) error, error) {
 		return func(batch *jobs.Batch) error {
-			c, err := catalog.ReadCatalog(batch.Context, batch.Transaction)
+			c, err := catalog.ReadCatalogForEdit(batch.Run)
 			if err != nil {
 				return err
 			}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/nuvola-fleet/ledger/internal/base/background"
@@ -53,11 +54,19 @@ func checkBuildBlocked(ctx context.Context, e *engine.Engine, d *catalog.IndexDe
 	if err != nil {
 		return false, err
 	}
-	if table := c.Tables[d.Table.Name]; table == nil || !isChangeNeeded(table) {
+	table := c.Tables[d.Table.Name]
+	if table == nil || !isChangeNeeded(table) {
 		return false, nil
 	}
 	writers, err := indexing.GetWriters(e).ListWriters(ctx)
 	return slices.ContainsFunc(writers, func(writer registry.TableWriter) bool {
-		return writer.Table == d.Table.Name && writer.InstanceID != indexing.GetWriterPresence(e).InstanceID && !slices.Contains(writer.Indexes, signature)
+		return writer.Table == d.Table.Name && writer.InstanceID != indexing.GetWriterPresence(e).InstanceID && !slices.Contains(writer.Indexes, signature) && canWrite(writer, table)
 	}), err
+}
+
+// canWrite reports whether writer declares each index of table. If not, it only reads that table.
+func canWrite(writer registry.TableWriter, table *catalog.StoredTable) bool {
+	return !slices.ContainsFunc(table.Indexes, func(index *catalog.StoredIndex) bool {
+		return !slices.ContainsFunc(writer.Indexes, func(signature string) bool { return strings.HasPrefix(signature, index.Name+" ") })
+	})
 }

@@ -1,0 +1,111 @@
+package schema
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"strings"
+
+	"github.com/nuvola-fleet/ledger"
+	"github.com/nuvola-fleet/ledger/internal/base/background"
+	"github.com/nuvola-fleet/ledger/internal/catalog"
+	"github.com/nuvola-fleet/ledger/internal/engine"
+	"github.com/nuvola-fleet/ledger/internal/format/codec"
+	"github.com/nuvola-fleet/ledger/internal/format/head"
+	"github.com/nuvola-fleet/ledger/internal/format/tree"
+	"github.com/nuvola-fleet/ledger/internal/indexing"
+	"github.com/nuvola-fleet/ledger/internal/jobs"
+	"github.com/nuvola-fleet/ledger/internal/read"
+	"github.com/nuvola-fleet/ledger/table/tabletype"
+)
+
+// rewriteBatchSize is the most records that one transaction of AddZeroTexts reads.
+const rewriteBatchSize = 128
+
+// AddZeroTexts converts d, if it is ready and was added before format 4, to the definition with its zero texts. It stays readable.
+//
+// Invariant: from the fence on, every write replaces the entries that its manifest lists by those of the new definition. The conversion is never canceled.
+func AddZeroTexts(ctx context.Context, e *engine.Engine, d *catalog.IndexDeclaration) error {
+	former := d.WithoutZeroTexts()
+	if former == d {
+		return nil
+	}
+	if err := catalog.RequireFormat(ctx, e, codec.Format4); errors.Is(err, ledger.ErrUpgradePending) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	c, err := editStoredTable(ctx, e, d.Table, func(c *catalog.Catalog, table *catalog.StoredTable) (bool, error) {
+		stored := table.FindIndex(d.Name)
+		if stored == nil || stored.State != tabletype.IndexReady || stored.Definition != former.GetDefinition() || stored.Conversion.Definition != "" {
+			return false, nil
+		}
+		if _, err := c.BindTable(d.Table); err != nil { // This program could not finish the conversion.
+			return false, err
+		}
+		stored.Conversion = catalog.IndexConversion{Definition: d.GetDefinition(), Version: c.Version + 1}
+		return true, nil
+	})
+	if err != nil {
+		return err
+	}
+	index, err := c.BindIndex(d)
+	if err != nil || !index.IsGettingZeroTexts() {
+		return err
+	}
+	if err := raiseFence(ctx, e, d.Table.Prefix, d.Table.Name, c.Version); err != nil {
+		return err
+	}
+	if err := settleIntents(ctx, e, d.Table.GetAllKeys()); err != nil {
+		return err
+	}
+	if err := rewriteAffectedRecords(ctx, e, index); err != nil {
+		return err
+	}
+	next := *index.Stored
+	next.Definition, next.Conversion = next.Conversion.Definition, catalog.IndexConversion{}
+	_, err = storeNextState(ctx, index, e, next)
+	return err
+}
+
+// computeValues returns nil for a record that does not fit index.
+func computeValues(index *catalog.BoundIndex, record tree.Entry) []string {
+	entries, _ := index.Table.ComputeEntries([]*catalog.BoundIndex{index}, record)
+	return catalog.SelectValues(index, entries)
+}
+
+// rewriteAffectedRecords calls rewriteRecords for the records whose values in index depend on its zero texts.
+func rewriteAffectedRecords(ctx context.Context, e *engine.Engine, index *catalog.BoundIndex) error {
+	former := &catalog.BoundIndex{IndexDeclaration: index.WithoutZeroTexts(), Stored: &catalog.StoredIndex{}}
+	return index.Table.VisitPages(ctx, e, nil, read.Scan{Keys: index.Table.GetAllKeys()}, func(page []tree.Entry) (bool, error) {
+		var keys []string
+		for _, record := range page {
+			if !slices.Equal(computeValues(index, record), computeValues(former, record)) {
+				keys = append(keys, strings.Clone(record.Key))
+			}
+		}
+		batches := slices.Collect(slices.Chunk(keys, rewriteBatchSize))
+		return true, background.RunParallel(ctx, len(batches), func(ctx context.Context, position int) error { return rewriteRecords(ctx, e, index, batches[position]) })
+	})
+}
+
+// rewriteRecords puts the unchanged value of each of keys whose manifest has other values than index computes.
+func rewriteRecords(ctx context.Context, e *engine.Engine, index *catalog.BoundIndex, keys []string) error {
+	_, err := jobs.CommitTransaction(ctx, e, func(run *engine.Run) error {
+		records, err := catalog.ReadStoredRecords(run.Context, run.Transaction, keys, func(int) bool { return true })
+		for _, record := range records {
+			position := record.Manifest.FindSection(index)
+			if !record.IsTombstone() && (position < 0 || !slices.Equal(record.Manifest[position].Values, computeValues(index, record.Entry))) {
+				indexing.GetRunState(run).AddRecordWrite(index.Table, head.Write{Operation: head.OperationPut, Key: record.Key, Value: record.Value}, true)
+			}
+		}
+		return err
+	})
+	if !errors.Is(err, ledger.ErrTooLarge) || len(keys) == 1 {
+		return err
+	}
+	if err := rewriteRecords(ctx, e, index, keys[:len(keys)/2]); err != nil {
+		return err
+	}
+	return rewriteRecords(ctx, e, index, keys[len(keys)/2:])
+}
