@@ -187,7 +187,7 @@ func (r streamReader) findLaterGaps(ctx context.Context, position string, isDele
 	return later, expiryTimestamp, err
 }
 
-// findReturnMarkers describes the return markers above position. They are deletions, so it reads no current event.
+// findReturnMarkers describes the return markers above position. They are deletions, so it reads no leaf of current events.
 func (r streamReader) findReturnMarkers(ctx context.Context, position string) (returns streams.Summary, _ error) {
 	prefix, timestamp, _ := head.ParseAppendKey(position)
 	bound := r.pin.view.GetExpiryBound()
@@ -195,7 +195,7 @@ func (r streamReader) findReturnMarkers(ctx context.Context, position string) (r
 		return returns, nil
 	}
 	keys := keyrange.Range{Start: keyrange.ForKey(position).End, End: streams.GetFirstPosition(prefix, bound+1)}
-	err := r.visitTrees(ctx, keys, keyrange.Range{Start: keys.Start, End: keys.Start}, 0, func(version tree.Entry) bool {
+	err := r.visitTrees(ctx, keys, false, 0, func(version tree.Entry) bool {
 		if streams.IsReturnMarkerKey(version.Key) && r.includesVersion(&version) {
 			returns.AddVersion(version)
 		}
@@ -207,11 +207,11 @@ func (r streamReader) findReturnMarkers(ctx context.Context, position string) (r
 
 // visitVersions passes the stored and the committed versions of the stream of keys to visit, by key and then oldest first, until that returns false.
 func (r streamReader) visitVersions(ctx context.Context, keys keyrange.Range, expectedCount int, visit func(tree.Entry) bool) error {
-	return r.visitTrees(ctx, keys, keys, expectedCount, visit)
+	return r.visitTrees(ctx, keys, true, expectedCount, visit)
 }
 
-// visitTrees is visitVersions that omits the stored current values outside liveKeys.
-func (r streamReader) visitTrees(ctx context.Context, keys, liveKeys keyrange.Range, expectedCount int, visit func(tree.Entry) bool) error {
+// visitTrees is visitVersions that can omit the live tree. The head or the history tree has each deletion.
+func (r streamReader) visitTrees(ctx context.Context, keys keyrange.Range, readsLiveTree bool, expectedCount int, visit func(tree.Entry) bool) error {
 	if keys.IsEmpty() {
 		return nil
 	}
@@ -220,9 +220,14 @@ func (r streamReader) visitTrees(ctx context.Context, keys, liveKeys keyrange.Ra
 	if err != nil {
 		return err
 	}
-	sources := newVersionMerger(ctx, s.reader.Partitions.Objects, partition.Segment{Keys: liveKeys, View: r.pin.view}, head.GetHistoryRange(keys), tree.ScanOptions{ExpectedCount: expectedCount})
+	live, buffered := partition.Segment{Keys: keys, View: r.pin.view}, []tree.Entry(nil)
+	if !readsLiveTree {
+		live.Keys.End, buffered = keys.Start, slices.Clone(tree.SelectEntries(r.pin.view.Live, keys))
+	}
+	sources := newVersionMerger(ctx, s.reader.Partitions.Objects, live, head.GetHistoryRange(keys), tree.ScanOptions{ExpectedCount: expectedCount})
 	defer sources.closeScanners()
 	sources.addEntries(committed)
+	sources.addEntries(buffered)
 	walk := &versionWalk{rangeWalk: rangeWalk{
 		session: &Session{snapshot: NewSnapshot(head.MaxTimestamp)},
 		visit:   func(version tree.Entry) bool { return streams.GetPrefix(version.Key) != prefix || visit(version) },

@@ -7,7 +7,6 @@ import (
 
 	"github.com/nuvola-fleet/ledger"
 	"github.com/nuvola-fleet/ledger/admin"
-	"github.com/nuvola-fleet/ledger/objectstore/memstore"
 	"github.com/nuvola-fleet/ledger/table"
 )
 
@@ -32,14 +31,8 @@ func TestCancellationIsExactAfterRetentionPass(t *testing.T) {
 func TestCancellationInCopyWithoutHistoryKeepsInsertedRecords(t *testing.T) {
 	runInDatabase(t, func(f *fixture) {
 		f.interruptTwoRestores()
-		ctx, backup, store := f.t.Context(), memstore.NewStore(), memstore.NewStore()
-		f.requireError(getError(admin.BackUpDatabase(ctx, f.db, backup, admin.BackupOptions{})), nil)
-		f.requireError(getError(admin.RestoreDatabase(ctx, store, backup, admin.RestoreOptions{JobID: "copy"})), nil)
-		db, err := ledger.OpenDatabase(ctx, store)
-		f.requireError(err, nil)
-		defer db.Close(ctx)
-		f.db = db
-		job, err := admin.CancelJob(ctx, db, "restore")
+		f.switchToCopyWithoutHistory()
+		job, err := admin.CancelJob(f.t.Context(), f.db, "restore")
 		if err != nil || !strings.Contains(string(job.Result), `"is_count_incomplete":true`) || f.readName(-40) != "new" {
 			f.t.Errorf("result=%s err=%v name=%q, expected an incomplete count and the inserted member", job.Result, err, f.readName(-40))
 		}

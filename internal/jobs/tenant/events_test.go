@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/nuvola-fleet/ledger"
+	"github.com/nuvola-fleet/ledger/admin"
 	"github.com/nuvola-fleet/ledger/table"
 )
 
@@ -127,6 +128,19 @@ func TestConsumerIsRefusedAfterSecondImportWritesBehindItsPosition(t *testing.T)
 		c := &consumer{fixture: f}
 		f.requireError(c.consumeEvents(), nil)
 		f.requireError(call(f.db, "second"), nil)
+		c.requireRefusal()
+	})
+}
+
+func TestConsumerIsRefusedBeforeFlushOfReturnMarker(t *testing.T) {
+	runInDatabase(t, func(f *fixture) {
+		call := f.newRestore(f.appendEvents(1))
+		f.commitWrites(func(tx *ledger.Tx) { audit.DeleteStream(tx, "acme") })
+		f.interruptJob("restore", call, func() bool { return getError(admin.GetJob(f.t.Context(), f.db, "restore")) == nil })
+		f.appendEvents(1)
+		c := &consumer{fixture: f}
+		f.requireError(c.consumeEvents(), nil)
+		f.requireError(call(f.db, "restore"), nil)
 		c.requireRefusal()
 	})
 }

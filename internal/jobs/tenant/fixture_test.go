@@ -17,6 +17,7 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/base/config"
 	_ "github.com/nuvola-fleet/ledger/internal/lab/racetest"
 	"github.com/nuvola-fleet/ledger/ledgertest"
+	"github.com/nuvola-fleet/ledger/objectstore/memstore"
 	"github.com/nuvola-fleet/ledger/table"
 	"github.com/nuvola-fleet/ledger/tuple"
 )
@@ -214,6 +215,16 @@ func (f *fixture) interruptRestoreOfOldNames() (currentTimestamp ledger.Timestam
 	currentTimestamp = f.putMembers(0, memberCount, "current")
 	f.interruptJob("restore", call, f.hasName(0, "old"))
 	return currentTimestamp, call
+}
+
+// switchToCopyWithoutHistory replaces f.db with an instance of its restored backup.
+func (f *fixture) switchToCopyWithoutHistory() {
+	f.t.Helper()
+	ctx, backup, restored := f.t.Context(), memstore.NewStore(), ledgertest.NewDatabase(f.t)
+	f.requireError(getError(admin.BackUpDatabase(ctx, f.db, backup, admin.BackupOptions{})), nil)
+	f.requireError(getError(admin.RestoreDatabase(ctx, restored.GetStore(), backup, admin.RestoreOptions{JobID: "copy"})), nil)
+	f.database = restored
+	f.db = f.openInstance(nil)
 }
 
 // applyRetention runs a pass after all versions so far have exceeded age.

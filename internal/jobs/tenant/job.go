@@ -112,7 +112,13 @@ func runJob(ctx context.Context, r *recordremoval.RecordRange, request jobs.Requ
 					return checked, err
 				}
 			}
-			return newPlan(ctx, cutoff)
+			plan, err := newPlan(ctx, cutoff)
+			if errors.Is(err, ledger.ErrHistoryUnavailable) && request.Kind == jobs.KindImportParent {
+				// A copy without history has the job. The check of the cutoff still refuses each change that may replace a later commit.
+				plan.Close(ctx)
+				plan, _, err = planFromPresent(ctx, r, newPlan)
+			}
+			return plan, err
 		})
 	})
 	if err == nil {
@@ -126,7 +132,9 @@ func explainError(record jobs.Record, err error) error {
 	switch {
 	case errors.Is(err, jobs.ErrSuperseded):
 		err = fmt.Errorf("%w: %w", ErrParentChanged, err)
-	case record.State == jobs.StateRunning && (errors.Is(err, ErrParentChanged) || errors.Is(err, ledger.ErrHistoryUnavailable)):
+	case record.State == jobs.StateRunning && errors.Is(err, ledger.ErrHistoryUnavailable):
+		err = fmt.Errorf("%w; the parent may be partly changed, and job %q cannot continue, so start a new job", err, record.ID)
+	case record.State == jobs.StateRunning && errors.Is(err, ErrParentChanged):
 		err = fmt.Errorf("%w; the parent may be partly changed, so cancel job %q to revert its writes, or start a new job", err, record.ID)
 	case record.State == jobs.StateRunning:
 		err = fmt.Errorf("%w; the parent may be partly changed, so repeat the call with the job ID %q, or cancel that job to revert its writes", err, record.ID)

@@ -3,6 +3,7 @@ package tenant_test
 import (
 	"context"
 	"regexp"
+	"strings"
 	"testing"
 
 	"github.com/nuvola-fleet/ledger"
@@ -139,6 +140,40 @@ func TestJobAndCancellationContinueAfterBuildOfFieldIndex(t *testing.T) {
 			db := f.openInstanceWithHook(2, f.buildFieldIndex) // The first commit of a cancellation precedes its check.
 			f.requireError(getError(finishJob(f.t.Context(), db, "restore")), nil)
 			f.requireNames(map[string]int{expectedName: memberCount})
+		})
+	}
+}
+
+func TestCheckOfRestoreIncludesCounts(t *testing.T) {
+	runInDatabase(t, func(f *fixture) {
+		f.putMembers(0, memberCount, "old")
+		restore := f.newRestore(f.putMembers(memberCount-1, memberCount, strings.Repeat("x", 2000)))
+		f.putMembers(0, memberCount, "current")
+		f.members = declareMembers()
+		f.requireError(table.DeclareCount[string](f.members, "count", table.OnField("Name")).BuildIndex(f.t.Context(), f.db, buildOptions), nil)
+		f.requireError(restore(f.db, "restore"), ledger.ErrTooLarge)
+		f.requireNames(map[string]int{"current": memberCount})
+	})
+}
+
+func TestImportResumesInCopyWithoutHistory(t *testing.T) {
+	for _, isDeleted := range []bool{false, true} {
+		runInDatabase(t, func(f *fixture) {
+			f.putMembers(0, memberCount, "imported")
+			call := f.newImport(f.exportParent())
+			f.putMembers(0, memberCount, "current")
+			f.interruptJob("import", call, f.hasName(0, "imported"))
+			if !isDeleted {
+				f.switchToCopyWithoutHistory()
+				f.requireError(call(f.db, "import"), nil)
+				f.requireNames(map[string]int{"imported": memberCount})
+				return
+			}
+			f.commitWrites(func(tx *ledger.Tx) { f.members.DeleteRecord(tx, memberKey{"acme", memberCount - 1}) })
+			f.switchToCopyWithoutHistory()
+			if f.requireError(call(f.db, "import"), ledger.ErrHistoryUnavailable); f.readName(memberCount-1) != "" {
+				f.t.Error("the deleted member has a record, expected none")
+			}
 		})
 	}
 }

@@ -234,7 +234,7 @@ func findIndexValues(batch []tableChange, record tree.Entry, indexes []*catalog.
 	return values, nil
 }
 
-// checkBatch computes the entries of batch, and finds the records that hold its unique values.
+// checkBatch computes the entries and subtotals of batch, and finds the records that hold its unique values.
 func (w *ParentWriter) checkBatch(ctx context.Context, groups []changeGroup, duplicates *duplicateFinder) error {
 	batch, err := w.newBatch(groups)
 	if err != nil {
@@ -247,6 +247,9 @@ func (w *ParentWriter) checkBatch(ctx context.Context, groups []changeGroup, dup
 		}
 		if len(change.table.UnbuiltIndexes) > 0 {
 			return change.table.UnbuiltIndexes[0].NewNotReadyError("is not built, so it cannot check the values")
+		}
+		if _, err := catalog.ReplaceContributions(change.table.Aggregates, nil, change.Entry, 0, catalog.Subtotals{}); err != nil {
+			return err
 		}
 		entries, err := change.table.ComputeEntries(change.table.Indexes, change.Entry)
 		for _, entry := range entries {
