@@ -121,7 +121,7 @@ func (j *backupJob) runPasses(ctx context.Context) error {
 		// Version 0.4 compatibility: until finalization, the start has all erased keys.
 		hasPages := !j.isPrivateCopy && j.engine.GetReader().Partitions.Directory.Format.RequireFormat(ctx, codec.Format3) == nil
 		if hasPages {
-			startTask.ResultVersion = codec.Format3
+			startTask.ResultVersion = j.engine.GetReader().Partitions.Directory.Format.GetActiveVersion()
 		}
 		start, err := startTask.agreeOnResult(ctx, func(ctx context.Context) (passStart, error) {
 			start, err := j.startPass(ctx, passIndex)
@@ -168,7 +168,9 @@ func (j *backupJob) startPass(ctx context.Context, passIndex int) (start passSta
 		}
 	}
 	if start.Header, err = j.createHeader(ctx, ExportOptions{History: j.plan.History, Since: ledger.Timestamp(start.Header.Timestamp)}); err == nil {
-		start.ErasedKeys, err = listErasedKeys(ctx, j.engine, start.Header)
+		withHistory := start.Header
+		withHistory.History = true // The restore of an earlier pass needs the erased keys in any case.
+		start.ErasedKeys, err = listErasedKeys(ctx, j.engine, withHistory)
 	}
 	if err == nil {
 		start.ErasedParts, err = j.plan.listErasedParts(ctx, removal.NewRemover(j.engine))
@@ -207,12 +209,12 @@ func (j *backupJob) exportParts(ctx context.Context, passIndex int, header expor
 // process may write the next pass, and would not replace the truncated history.
 func (j *backupJob) exportPart(ctx context.Context, pass *exportPass, passIndex, partIndex int) (part exportedPart, err error) {
 	for range maxPassCount {
-		var incompleteKeys []string
+		var found removals
 		part.Stream, err = transfer.WriteStream(ctx, j.client, fmt.Sprintf("records/%06d/%06d-", partIndex, passIndex), func(output io.Writer) (err error) {
-			part.Trailer, incompleteKeys, err = pass.writeExport(ctx, j.plan.getKeys(partIndex, partIndex+1), output)
+			part.Trailer, found, err = pass.writeExport(ctx, j.plan.getKeys(partIndex, partIndex+1), output)
 			return err
 		})
-		if err != nil || len(incompleteKeys) == 0 {
+		if part.MaxPurgedTimestamp = &found.maxPurgedTimestamp; err != nil || len(found.IncompleteKeys) == 0 {
 			return part, err
 		}
 	}

@@ -40,6 +40,8 @@ type passStart struct {
 type exportedPart struct {
 	Stream  transfer.Stream  `json:"stream"`
 	Trailer transfer.Trailer `json:"trailer"`
+	// MaxPurgedTimestamp is that of the heads with the floor of an erasure. Version 0.5 stores none.
+	MaxPurgedTimestamp *uint64 `json:"max_purged_timestamp,omitempty"`
 }
 
 func (b backupStore) getPlanTask() typedTasks[backupPlan] {

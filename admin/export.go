@@ -103,8 +103,8 @@ func (j *exportJob) writePass(ctx context.Context, output io.Writer) (isOvertake
 		}
 		pass.deletesNothing = !header.History && header.Since == 0
 		pass.isContinuation, pass.repeatedKeys = j.hasPass, j.incompleteKeys
-		trailer, incompleteKeys, err := pass.writeExport(ctx, header.getKeys(), output)
-		j.hasPass, j.incompleteKeys = true, incompleteKeys
+		trailer, found, err := pass.writeExport(ctx, header.getKeys(), output)
+		j.hasPass, j.incompleteKeys = true, found.IncompleteKeys
 		j.report.RecordCount, isOvertaken = j.report.RecordCount+trailer.RecordCount, trailer.Continues
 		return err
 	})

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/nuvola-fleet/ledger"
@@ -65,11 +66,14 @@ type removals struct {
 	erasedKeys  []exportErasedKey
 	trimmed     []trimmedValues
 	isOvertaken bool
+	// maxPurgedTimestamp is the highest of the heads that have the floor of an erasure.
+	maxPurgedTimestamp uint64
 }
 
 func mergeRemovals(parts []removals) (merged removals) {
 	var floors []head.HistoryFloor
 	for _, part := range parts {
+		merged.maxPurgedTimestamp = max(merged.maxPurgedTimestamp, part.maxPurgedTimestamp)
 		floors, merged.Gaps = append(floors, part.Floors...), append(merged.Gaps, part.Gaps...)
 		merged.erasedKeys, merged.trimmed = append(merged.erasedKeys, part.erasedKeys...), append(merged.trimmed, part.trimmed...)
 		merged.IncompleteKeys, merged.isOvertaken = append(merged.IncompleteKeys, part.IncompleteKeys...), merged.isOvertaken || part.isOvertaken
@@ -78,11 +82,11 @@ func mergeRemovals(parts []removals) (merged removals) {
 	return merged
 }
 
-// writeExport writes the lines of keys, from the header to the trailer. It returns the repeatedKeys of the next pass.
-func (p *exportPass) writeExport(ctx context.Context, keys keyrange.Range, output io.Writer) (_ transfer.Trailer, incompleteKeys []string, _ error) {
+// writeExport writes the lines of keys, from the header to the trailer. The IncompleteKeys of found are the repeatedKeys of the next pass.
+func (p *exportPass) writeExport(ctx context.Context, keys keyrange.Range, output io.Writer) (_ transfer.Trailer, found removals, _ error) {
 	starts, err := p.reader.Partitions.Directory.ListStarts(ctx, keys)
 	if err != nil {
-		return transfer.Trailer{}, nil, err
+		return transfer.Trailer{}, removals{}, err
 	}
 	ranges, foundByRange := transfer.CutRange(keys, starts), make([]removals, len(starts))
 	firstLine := &exportLine{Header: &p.header, ValueBase64: p.encodedLineage}
@@ -99,23 +103,30 @@ func (p *exportPass) writeExport(ctx context.Context, keys keyrange.Range, outpu
 			return err
 		},
 		ListLastLines: func(trailer *transfer.Trailer) (lines []exportLine, err error) {
-			found := mergeRemovals(foundByRange)
-			incompleteKeys = found.IncompleteKeys
+			found = mergeRemovals(foundByRange)
 			if trailer.Continues = found.isOvertaken; p.isFinal && p.header.Since == 0 && trailer.RecordCount == 0 {
 				err = p.requireEarlierCommit(ctx)
 			}
 			return append(p.listRemovalLines(found), exportLine{Trailer: trailer}), err
 		},
 	}.WriteLines(ctx, output)
-	return trailer, incompleteKeys, err
+	return trailer, found, err
+}
+
+// includesFloor reports whether the output has floor. Without history, an import sets its own floor on all
+// keys. It still needs those of erasures: an increment passes them on, and they are the only evidence of some erased events.
+func (p *exportPass) includesFloor(floor head.HistoryFloor) bool {
+	isOutsideIndexes := !strings.HasPrefix(floor.Keys.Start, head.IndexEntryPrefix)
+	return p.header.History || floor.IsErasure() && isOutsideIndexes || p.header.Since != 0 && floor.Removal == head.RemovalErased
 }
 
 func (p *exportPass) listRemovalLines(found removals) (lines []exportLine) {
 	for _, floor := range found.Floors {
-		// Without history, an import sets its own floor. The next pass has the floors above the timestamp.
-		if floor.Timestamp <= p.header.Timestamp && (p.header.History || p.header.Since != 0 && floor.Removal == head.RemovalErased) {
+		// The next pass has the floors above the timestamp.
+		if floor.Timestamp <= p.header.Timestamp && p.includesFloor(floor) {
 			line := exportLine{Floor: encodeFloor(floor)}
-			if p.header.History && p.header.Since != 0 && floor.IsWideErasure() {
+			// Without history, a joined floor must not remove the gaps of other streams.
+			if p.header.Since != 0 && floor.IsWideErasure() && (p.header.History || floor.Removal == head.RemovalJoined) {
 				line.Removal = ledger.RemovalErased
 			}
 			lines = append(lines, line)

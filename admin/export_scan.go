@@ -55,6 +55,9 @@ func (p *exportPass) scanPartition(ctx context.Context, keys keyrange.Range, enc
 		return removals{}, err
 	}
 	err := scan(ctx, keys)
+	if err == nil {
+		err = s.describeErasedRanges(ctx, keys)
+	}
 	if err == nil && s.found.isOvertaken && p.isFinal {
 		err = fmt.Errorf("%w: an erasure, a drop or a retention policy has removed a part of the state at timestamp %d", ledger.ErrHistoryUnavailable, p.header.Timestamp)
 	}
@@ -69,6 +72,26 @@ func (s *partitionScan) repeatScrubbedTables(ctx context.Context, keys keyrange.
 	purges, err := catalog.ListRecordedScrubs(ctx, s.reader, s.header.Since, s.header.Timestamp)
 	for _, purge := range purges {
 		s.repeatedFloors = append(s.repeatedFloors, head.HistoryFloor{Keys: purge.Ranges.GetSpan(), Pattern: purge.Pattern, Timestamp: s.header.Since})
+	}
+	return err
+}
+
+// describeErasedRanges follows the scan of keys. scanValues reports no floors, and checkAppendsHaveExpired has then cached the heads.
+func (s *partitionScan) describeErasedRanges(ctx context.Context, keys keyrange.Range) error {
+	var freshness partition.Freshness
+	if slices.ContainsFunc(s.found.Floors, head.HistoryFloor.IsErasure) {
+		freshness = s.reader.Partitions.RequireFresh()
+	} else if s.header.History || s.header.Since != 0 {
+		return nil
+	}
+	segments, err := s.reader.Partitions.LoadRange(ctx, keys, freshness)
+	for _, segment := range segments {
+		s.found.maxPurgedTimestamp = max(s.found.maxPurgedTimestamp, segment.View.MaxPurgedTimestamp)
+		for _, floor := range segment.View.HistoryFloors.SelectFloors(segment.Keys) {
+			if !s.header.History && s.header.Since == 0 && s.includesFloor(floor) {
+				s.found.Floors = append(s.found.Floors, decodeFloor(encodeFloor(floor))) // The copy does not retain the head.
+			}
+		}
 	}
 	return err
 }

@@ -20,7 +20,7 @@ func storeInterruptedLoad(t *testing.T, store objectstore.Store, hexDigest strin
 	t.Helper()
 	mustSucceed(t, storeio.UseClient(t.Context(), store, []ledger.Option{}, func(client *storeio.Client) (err error) {
 		load := bulk.Load{Client: client}
-		mustSucceed(t, bulk.CreateRecord(t.Context(), client, bulk.RecordPrefix+hexDigest, nil))
+		mustSucceed(t, bulk.CreateRecord(t.Context(), client, bulk.RecordPrefix+hexDigest, nil, 0))
 		load.Record, err = bulk.ReadRecord(t.Context(), client, bulk.RecordPrefix+hexDigest)
 		mustSucceed(t, err)
 		starts := []string{keyrange.IdempotencyNamespace, keyrange.UserNamespace, keyrange.TableNamespace}

@@ -20,6 +20,14 @@ func selectErasures(floors head.HistoryFloors) head.HistoryFloors {
 	return slices.DeleteFunc(slices.Clone(floors), func(floor head.HistoryFloor) bool { return floor.Removal <= head.RemovalTrimmed })
 }
 
+// getMaxErasureTimestamp bounds the timestamps of the values that the erasures among floors have removed.
+func getMaxErasureTimestamp(floors head.HistoryFloors) (timestamp uint64) {
+	for _, floor := range selectErasures(floors) {
+		timestamp = max(timestamp, floor.Timestamp)
+	}
+	return timestamp
+}
+
 // erasureFilter drops the versions that had ended at the floor of an erasure. Such an erasure
 // is no change for an increment if the versions ended before that, but the earlier exports have them.
 // For the same reason it replaces the ended values of erasedKeys with stubs.
@@ -78,8 +86,8 @@ func (f *erasureFilter) getErasureTimestamp(key string) uint64 {
 
 func (f *erasureFilter) coverDroppedVersion() {
 	for _, floor := range f.activeFloors {
-		if filled := floor.FillFingerprint(); filled != floor && floor.Timestamp == f.floorTimestamp && f.pending.Timestamp != 0 {
-			f.addedFloors[filled] = true
+		if floor.Timestamp == f.floorTimestamp && f.pending.Timestamp != 0 {
+			f.addedFloors[floor.FillFingerprint()] = true
 		}
 	}
 }

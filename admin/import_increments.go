@@ -220,7 +220,7 @@ func (m *incrementMerger) mergeRecords(readEarlier recordSource, wallTime uint64
 		return historyBounds{}, fmt.Errorf("%s: %w: %w", m.name, ledger.ErrInvalidArgument, err)
 	}
 	return historyBounds{
-		floors: earlier.floors.AddFloors(m.bounds.floors...), maxPurgedTimestamp: max(earlier.maxPurgedTimestamp, m.bounds.maxPurgedTimestamp),
+		floors:    earlier.floors.AddFloors(m.bounds.floors...),
 		timestamp: m.bounds.timestamp, onlyHeader: m.bounds.onlyHeader, lineage: m.bounds.lineage, state: m.bounds.state,
 	}, nil
 }
@@ -262,8 +262,10 @@ func (i *increment) iterateRecords(wallTime uint64) iter.Seq2[tree.Entry, error]
 	}
 }
 
-func (i *increment) replacesKey(key string) bool {
-	for pattern, keys := range i.replaced {
+func (i *increment) replacesKey(key string) bool { return containsKey(i.replaced, key) }
+
+func containsKey(keysByPattern map[keyrange.Pattern]keyrange.Set, key string) bool {
+	for pattern, keys := range keysByPattern {
 		if keys.ContainsKey(key) && pattern.MatchesKey(key) {
 			return true
 		}

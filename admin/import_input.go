@@ -34,8 +34,6 @@ type historyBounds struct {
 	// lineage and state are those of the database of the last export.
 	lineage directory.Lineage
 	state   inherit.State
-	// maxPurgedTimestamp is at or above that of each value that the erasures of floors have removed.
-	maxPurgedTimestamp uint64
 	// replacesWideErasures means that replaced has all keys that may have lost a version under a floor with IsWideErasure.
 	replacesWideErasures bool
 	// continues means that an increment must follow. lineCount counts the lines that are not blank.

@@ -32,7 +32,7 @@ func (j *importJob) loadDatabase(ctx context.Context, job *load.Job) (starts []s
 	return starts, result, cmp.Or(err, job.WritePartitions(ctx, starts, func(writers []*bulk.Writer) error {
 		for _, writer := range writers {
 			writer.SetHistoryBounds(j.bounds.floors, j.bounds.timestamp)
-			writer.RaisePurgedTimestamp(j.bounds.maxPurgedTimestamp)
+			writer.RaisePurgedTimestamp(getMaxErasureTimestamp(j.bounds.floors))
 		}
 		progress := newProgressCounter(j.options.OnProgress, "records imported", j.recordCount)
 		var previous tree.Entry

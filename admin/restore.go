@@ -27,7 +27,10 @@ type RestoreOptions struct {
 	Until ledger.Timestamp
 	// AsOf, if set instead, restores exactly the state at that timestamp, from a backup with history. If a removal
 	// has destroyed a part of that state before the next backup, the error is ledger.ErrHistoryUnavailable.
-	AsOf       ledger.Timestamp
+	AsOf ledger.Timestamp
+	// KeepErased ignores the erasures of the backups after the restored one, so their values return. Without it they are applied
+	// to the history, and if one has destroyed a value of the restored state, the error is ErrStateErased.
+	KeepErased bool
 	OnProgress ProgressFunc
 	// DatabaseOptions configure the connections to both stores. They must be the same in all processes.
 	DatabaseOptions []ledger.Option
@@ -72,6 +75,9 @@ type restoreJob struct {
 	passes     []passStart
 	header     exportHeader
 	erasedKeys map[removal.KeyDigest]uint64
+	// laterPassCount counts the passes after those, whose erasures apply too. laterErasedKeys has theirs.
+	laterPassCount  int
+	laterErasedKeys map[removal.KeyDigest]uint64
 	// isSeed means that the database becomes a standby, which gets its retention policies with its promotion.
 	isSeed bool
 
@@ -80,7 +86,8 @@ type restoreJob struct {
 
 // restoreParameters are fixed by the first call of a job, so that a later backup does not change what the job restores.
 type restoreParameters struct {
-	PassCount int `json:"pass_count"`
+	PassCount      int `json:"pass_count"`
+	LaterPassCount int `json:"later_pass_count,omitempty"`
 }
 
 func (j *restoreJob) newRequest(ctx context.Context) (request load.Request, err error) {
@@ -108,22 +115,34 @@ func (j *restoreJob) newRequest(ctx context.Context) (request load.Request, err 
 			return request, err
 		}
 	}
-	digest := sha256.Sum256(fmt.Append(nil, j.plan, j.passes[0].Header.Timestamp, j.options.Until, j.options.AsOf))
-	parameters, err := json.Marshal(restoreParameters{passCount})
+	input, laterPassCount := fmt.Append(nil, j.plan, j.passes[0].Header.Timestamp, j.options.Until, j.options.AsOf), len(j.passes)-passCount
+	if j.options.KeepErased {
+		input, laterPassCount = append(input, " keep erased"...), 0
+	}
+	digest := sha256.Sum256(input)
+	parameters, err := json.Marshal(restoreParameters{passCount, laterPassCount})
 	return load.Request{ID: j.options.JobID, Kind: load.KindRestore, InputDigest: digest[:], Parameters: parameters}, cmp.Or(err, j.plan.checkPlan())
 }
 
 // selectPasses applies the parameters of job. Its first call may have seen a later backup than this one.
 func (j *restoreJob) selectPasses(ctx context.Context, job *load.Job) (err error) {
 	var parameters restoreParameters
-	if err = json.Unmarshal(job.Parameters, &parameters); err == nil && parameters.PassCount > len(j.passes) {
+	err = json.Unmarshal(job.Parameters, &parameters)
+	readPassCount := parameters.PassCount + parameters.LaterPassCount
+	if err == nil && readPassCount > len(j.passes) {
 		j.passes, _, err = j.source.loadEndedPasses(ctx)
 	}
 	if err != nil {
 		return err
 	}
-	if parameters.PassCount > len(j.passes) {
-		return fmt.Errorf("%w: job %q restores pass %d, and the source has %d passes", ledger.ErrJobIDReused, job.ID, parameters.PassCount-1, len(j.passes))
+	if readPassCount > len(j.passes) {
+		return fmt.Errorf("%w: job %q reads pass %d, and the source has %d passes", ledger.ErrJobIDReused, job.ID, readPassCount-1, len(j.passes))
+	}
+	j.laterPassCount, j.laterErasedKeys = parameters.LaterPassCount, map[removal.KeyDigest]uint64{}
+	for _, start := range j.passes[parameters.PassCount:readPassCount] {
+		if err := cmp.Or(j.source.loadErasedKeys(ctx, start, j.laterErasedKeys), j.plan.removeErasedStarts(start.ErasedParts)); err != nil {
+			return err
+		}
 	}
 	j.passes = j.passes[:parameters.PassCount]
 	j.header, j.erasedKeys = j.passes[len(j.passes)-1].Header, map[removal.KeyDigest]uint64{}

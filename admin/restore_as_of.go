@@ -56,12 +56,20 @@ func (f *asOfFilter) addVersion(version tree.Entry) error {
 
 // requireCompleteState follows the last version. floors are those of the backup.
 func (f *asOfFilter) requireCompleteState(floors head.HistoryFloors) error {
+	cause := "an erasure has removed a part of the state at timestamp %d before the next backup"
 	for _, floor := range floors {
-		f.minTimestamp = max(f.minTimestamp, floor.Timestamp)
+		if floor.Timestamp <= max(f.minTimestamp, f.timestamp) {
+			continue
+		}
+		// A floor does not say when the removed versions were written.
+		f.minTimestamp, cause = floor.Timestamp, "an erasure or a drop has removed versions before the next backup, which therefore cannot show whether the state at timestamp %d is complete"
+		if floor.Removal == head.RemovalTrimmed {
+			cause = "a retention policy has removed versions before the next backup, which therefore cannot show whether the state at timestamp %d is complete"
+		}
 	}
 	if f.minTimestamp <= f.timestamp {
 		return nil
 	}
-	return fmt.Errorf("%w: an erasure, a drop or a retention policy has removed a part of the state at timestamp %d before the next backup; restore the backup before that time, or choose a time from %s on",
-		ledger.ErrHistoryUnavailable, f.timestamp, describeTimestamp(f.minTimestamp))
+	return fmt.Errorf("%w: %s; restore the backup before that time, or choose a time from %s on",
+		ledger.ErrHistoryUnavailable, fmt.Sprintf(cause, f.timestamp), describeTimestamp(f.minTimestamp))
 }

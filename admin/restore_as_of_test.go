@@ -59,6 +59,10 @@ func TestRestoreAsOfBesideRemovalsIsExactOrRefused(t *testing.T) {
 				for timestamp, state := range states {
 					store := memstore.NewStore()
 					_, err := admin.RestoreDatabase(t.Context(), store, backup, getAsOfOptions(timestamp))
+					if errors.Is(err, admin.ErrStateErased) {
+						store = memstore.NewStore()
+						_, err = admin.RestoreDatabase(t.Context(), store, backup, admin.RestoreOptions{JobID: "restore", AsOf: timestamp, KeepErased: true})
+					}
 					if errors.Is(err, ledger.ErrHistoryUnavailable) {
 						continue
 					}

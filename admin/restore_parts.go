@@ -11,6 +11,7 @@ import (
 
 	"github.com/nuvola-fleet/ledger"
 	"github.com/nuvola-fleet/ledger/internal/base/background"
+	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/format/streams"
 	"github.com/nuvola-fleet/ledger/internal/format/tree"
 	"github.com/nuvola-fleet/ledger/internal/jobs/removal"
@@ -38,33 +39,47 @@ func (j *restoreJob) findPartition(partIndex int) (_ bulk.Partition, startIndex,
 	for endIndex = partIndex + 1; endIndex < len(parts) && !parts[endIndex].StartsPartition; {
 		endIndex++
 	}
-	return bulk.Partition{Client: j.load.Client, Names: j.load.GetNames(), Keys: j.plan.getKeys(startIndex, endIndex), IsCoarse: parts[startIndex].IsCoarse, Fences: j.load.Fences}, startIndex, endIndex
+	return bulk.Partition{Load: j.load, Keys: j.plan.getKeys(startIndex, endIndex), IsCoarse: parts[startIndex].IsCoarse}, startIndex, endIndex
 }
 
-// openChain returns the exports of one part.
-func (j *restoreJob) openChain(ctx context.Context, partIndex int) (*exportChain, error) {
-	// The reader of a pass holds one segment of its stream in memory.
-	const maxOpenPassCount = 8
-	chain := &exportChain{
-		hasContinuation: true, increments: make([]*increment, len(j.passes)-1), maxMergeWidth: maxOpenPassCount,
-		erasedKeys: map[removal.KeyDigest]uint64{}, sharedErasedKeys: j.erasedKeys,
-	}
+// The reader of a pass holds one segment of its stream in memory.
+const maxOpenPassCount = 8
+
+// visitExports passes the export of one part in each of passCount passes from firstIndex to visit, concurrently.
+func (j *restoreJob) visitExports(ctx context.Context, partIndex, firstIndex, passCount int, visit func(passIndex int, part exportedPart, input section) error) error {
 	slots := semaphore.NewWeighted(maxOpenPassCount)
 	// The readers outlast the context of these calls.
-	return chain, background.RunParallel(ctx, len(j.passes), func(callContext context.Context, passIndex int) error {
+	return background.RunParallel(ctx, passCount, func(callContext context.Context, index int) error {
 		if err := slots.Acquire(callContext, 1); err != nil {
 			return err
 		}
 		defer slots.Release(1)
-		part, err := j.source.getPartTasks(j.plan, passIndex).loadResult(ctx, partIndex)
-		input := section{newReader: func() io.Reader { return part.Stream.NewReader(ctx, j.source.client) }}
+		part, err := j.source.getPartTasks(j.plan, firstIndex+index).loadResult(ctx, partIndex)
+		if err != nil {
+			return err
+		}
+		return visit(firstIndex+index, part, section{newReader: func() io.Reader { return part.Stream.NewReader(ctx, j.source.client) }})
+	})
+}
+
+// openChain returns the exports of one part, and an upper bound of the MaxPurgedTimestamp of its heads.
+func (j *restoreJob) openChain(ctx context.Context, partIndex int) (chain *exportChain, maxPurgedTimestamp uint64, err error) {
+	maxPurgedTimestamp, chain = head.MaxTimestamp, &exportChain{
+		hasContinuation: true, increments: make([]*increment, len(j.passes)-1), maxMergeWidth: maxOpenPassCount,
+		erasedKeys: map[removal.KeyDigest]uint64{}, sharedErasedKeys: j.erasedKeys,
+	}
+	err = j.visitExports(ctx, partIndex, 0, len(j.passes), func(passIndex int, part exportedPart, input section) (err error) {
+		if passIndex == len(j.passes)-1 && part.MaxPurgedTimestamp != nil {
+			maxPurgedTimestamp = *part.MaxPurgedTimestamp
+		}
 		if passIndex == 0 {
 			chain.base = input
-		} else if err == nil {
+		} else {
 			chain.increments[passIndex-1], err = chain.checkIncrement(ctx, fmt.Sprint("pass ", passIndex), input)
 		}
 		return err
 	})
+	return chain, maxPurgedTimestamp, err
 }
 
 // restorePart needs no earlier check of its input, because nothing is visible before all parts are stored.
@@ -74,21 +89,26 @@ func (j *restoreJob) restorePart(ctx context.Context, partIndex int) (part resto
 	writer := partition.NewPartWriter(ctx, keys)
 	defer writer.Close()
 	var bounds historyBounds
-	chain, err := j.openChain(ctx, partIndex)
-	if err == nil {
-		lastKey := ""
-		filter := &asOfFilter{timestamp: j.getTimestamp(), visit: func(version tree.Entry) error {
-			if streams.IsMarkerKey(version.Key) && !keys.ContainsKey(version.Key) { // A possibleGap can extend into the next part.
-				if version.Key = findLastMarkerKey(streams.GetPrefix(version.Key), keys.End); version.Key <= lastKey {
-					return nil
-				}
+	lastKey := ""
+	later, err := j.loadLaterErasures(ctx, partIndex, func(version tree.Entry) error {
+		if streams.IsMarkerKey(version.Key) && !keys.ContainsKey(version.Key) { // A possibleGap can extend into the next part.
+			if version.Key = findLastMarkerKey(streams.GetPrefix(version.Key), keys.End); version.Key <= lastKey {
+				return nil
 			}
-			part.RecordCount, lastKey = part.RecordCount+1, version.Key
-			return writer.AddVersion(version)
-		}}
+		}
+		part.RecordCount, lastKey = part.RecordCount+1, version.Key
+		return writer.AddVersion(version)
+	})
+	var chain *exportChain
+	var maxPurgedTimestamp uint64
+	if err == nil {
+		chain, maxPurgedTimestamp, err = j.openChain(ctx, partIndex)
+	}
+	if err == nil {
+		filter := &asOfFilter{timestamp: j.getTimestamp(), visit: later.addVersion}
 		loadVersion := chain.selectLoadedVersions(filter.addVersion)
 		bounds, err = chain.mergeIncrements(ctx, loadVersion)
-		err = cmp.Or(err, loadVersion(tree.Entry{}), filter.requireCompleteState(bounds.floors))
+		err = cmp.Or(err, loadVersion(tree.Entry{}), later.addVersion(tree.Entry{}), filter.requireCompleteState(bounds.floors))
 	}
 	if header := bounds.onlyHeader; err == nil && (header == nil || header.getOrigin() != j.header.getOrigin()) {
 		err = fmt.Errorf("%w: it belongs to another backup", ledger.ErrCorrupt)
@@ -96,8 +116,8 @@ func (j *restoreJob) restorePart(ctx context.Context, partIndex int) (part resto
 	if err != nil {
 		return part, fmt.Errorf("part %d of the backup: %w", partIndex, err)
 	}
-	writer.SetHistoryBounds(bounds.floors, j.getTimestamp())
-	writer.RaisePurgedTimestamp(bounds.maxPurgedTimestamp)
+	writer.SetHistoryBounds(bounds.floors.AddFloors(later.listFloors()...), j.getTimestamp())
+	writer.RaisePurgedTimestamp(max(min(getMaxErasureTimestamp(bounds.floors), maxPurgedTimestamp), getMaxErasureTimestamp(later.listFloors())))
 	part.Leaves, err = writer.FinishPart()
 	return part, err
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/engine"
 	"github.com/nuvola-fleet/ledger/internal/format/codec"
 	"github.com/nuvola-fleet/ledger/internal/jobs/standby"
+	"github.com/nuvola-fleet/ledger/internal/migration"
 	"github.com/nuvola-fleet/ledger/internal/partition/directory"
 	"github.com/nuvola-fleet/ledger/internal/storeio"
 	"github.com/nuvola-fleet/ledger/objectstore"
@@ -32,10 +33,12 @@ type StandbyStatus struct {
 	IsSealed bool `json:"is_sealed"`
 	// HasPendingRemovals means that the standby still stores versions that an erasure or a retention policy had removed by CurrentAt.
 	HasPendingRemovals bool `json:"has_pending_removals"`
+	// HasNoncurrentVersions is the ledger.ErrVersionedBucket of the standby's erasures: old object versions in its bucket hold erased values. OnStatus never reports it.
+	HasNoncurrentVersions bool `json:"has_noncurrent_versions,omitempty"`
 }
 
 func convertCheckpoint(c directory.Checkpoint) StandbyStatus {
-	return StandbyStatus{c.Location, ledger.Timestamp(c.Timestamp), time.UnixMicro(int64(c.CurrentAt)).UTC(), c.IsPromoted, c.IsLossless, c.IsLossless, c.IsPromoted, c.HasPurges}
+	return StandbyStatus{c.Location, ledger.Timestamp(c.Timestamp), time.UnixMicro(int64(c.CurrentAt)).UTC(), c.IsPromoted, c.IsLossless, c.IsLossless, c.IsPromoted, c.HasPurges, false}
 }
 
 // GetStandbyStatus returns ledger.ErrInvalidArgument if db never was a standby.
@@ -48,6 +51,9 @@ func GetStandbyStatus(ctx context.Context, db *ledger.DB) (status StandbyStatus,
 		}
 		if err == nil && !status.IsPromoted {
 			status.IsSealed, err = standby.CheckIsSealed(ctx, e)
+		}
+		if err == nil {
+			status.HasNoncurrentVersions, err = standby.CheckHasNoncurrentVersions(ctx, e)
 		}
 		return err
 	})
@@ -108,7 +114,9 @@ func ReplicateDatabase(ctx context.Context, store objectstore.Store, primary *le
 
 func runOnReplica(ctx context.Context, db *ledger.DB, name string, run func(context.Context, *standby.Replica) error) error {
 	e := engine.UnwrapHandle(db)
-	replica, err := standby.OpenReplica(e)
+	replica, err := standby.OpenReplica(e, func(ctx context.Context, upgrade directory.Upgrade) error {
+		return migration.UpgradeStandby(ctx, e, upgrade)
+	})
 	if err != nil {
 		return err
 	}

@@ -32,7 +32,7 @@ func seedStandby(ctx context.Context, store objectstore.Store, client *storeio.C
 		return err
 	}
 	defer protection.Release(ctx)
-	request := load.Request{ID: "standby-of-" + hex.EncodeToString(primaryID[:]), Kind: load.KindReplicate, InputDigest: primaryID[:]}
+	request := load.Request{ID: "standby-of-" + hex.EncodeToString(primaryID[:]), Kind: load.KindReplicate, InputDigest: primaryID[:], FormatVersion: reader.Partitions.Directory.Format.GetVersion()}
 	_, err = request.RunJob(ctx, client, func(ctx context.Context, job *load.Job) (starts []string, result json.RawMessage, err error) {
 		err = storeio.UseClient(ctx, prefixedStore{store, standby.GetSeedPrefix(job.GetNames())}, options.DatabaseOptions, func(seedClient *storeio.Client) error {
 			restore := &restoreJob{source: backupStore{seedClient}, options: RestoreOptions{OnProgress: options.OnProgress}, isSeed: true}

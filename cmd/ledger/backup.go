@@ -1,6 +1,7 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 	"time"
 
@@ -71,7 +72,9 @@ All need the same --job.`,
 			progress := newProgressPrinter(command)
 			options.JobID, options.OnProgress = getJobID(command), progress.printProgress
 			report, err := admin.RestoreDatabase(command.Context(), store, source, options)
-			if progress.eraseProgress(); err != nil {
+			if progress.eraseProgress(); errors.Is(err, admin.ErrStateErased) {
+				return fmt.Errorf("%w; choose a time after that erasure, or add --keep-erased with a new --job and repeat the erasure", err)
+			} else if err != nil {
 				return err
 			}
 			return writeBackupReport(command, "Restored", report, printsJSON)
@@ -80,6 +83,7 @@ All need the same --job.`,
 	addRequiredJobFlag(command)
 	command.Flags().Var((*timestampFlag)(&options.AsOf), "as-of", "restore exactly the state at this timestamp or RFC 3339 time, from a backup with --history")
 	command.Flags().Var((*timestampFlag)(&options.Until), "until", "restore the last backup at or before this timestamp or RFC 3339 time")
+	command.Flags().BoolVar(&options.KeepErased, "keep-erased", false, "with --as-of or --until, restore values although a later backup has their erasure")
 	addReportFlag(command, &printsJSON)
 	return command
 }

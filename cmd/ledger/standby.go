@@ -167,6 +167,9 @@ func writeStandbyStatus(command *cobra.Command, status admin.StandbyStatus, prin
 	case status.HasPendingRemovals:
 		summary += " It is still removing erased or trimmed versions."
 	}
+	if status.HasNoncurrentVersions {
+		summary += " Its bucket is versioned, so noncurrent object versions hold erased values until you delete them."
+	}
 	_, err := fmt.Fprintln(command.OutOrStdout(), summary)
 	return err
 }

@@ -143,3 +143,10 @@ func (n Names) GetLastLoadedTimestampName() string { return n.prefix + "last-loa
 
 // GetInheritedLoadsName returns the name of the finished loads of the databases that this one is a copy of.
 func (n Names) GetInheritedLoadsName() string { return n.prefix + "inherited-loads" }
+
+// GetScratchNames returns those of a standby's first backup and of its blocks, which hold values outside the heads.
+func (n Names) GetScratchNames() Names {
+	id := n.ID
+	id[len(id)-1] ^= 1
+	return NewNames(id)
+}

@@ -83,6 +83,7 @@ func (h *Head) applyPurge(r *Request, maxFloorCount int) {
 		h.RaiseHistoryFloors(HistoryFloors{floor})
 		h.HistoryFloors = h.HistoryFloors.limitFloors(maxFloorCount)
 	}
+	h.MaxPurgedTimestamp = max(h.MaxPurgedTimestamp, r.Edit.Compaction.MaxPurgedTimestamp) // A standby copies it.
 	if r.Edit.Purge.Removal.ErasesKeys() {
 		h.recordPurgeClock(r.Edit.Purge.ID)
 		h.Load.Separators = nil

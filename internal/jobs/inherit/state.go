@@ -104,7 +104,7 @@ var (
 	loadCarrier = &carrier{
 		isImmutable: true, toleratesDamage: true,
 		loadField: func(ctx context.Context, source *partition.Manager, s *State) (err error) {
-			s.Loads, err = load.ListFinishedJobs(ctx, source.Store)
+			s.Loads, err = load.ListFinishedJobs(ctx, source.Store, source.Directory.Names)
 			return err
 		},
 		storeField: func(ctx context.Context, client *storeio.Client, names storeio.Names, s State) error {

@@ -31,9 +31,9 @@ func getInheritedObject(client *storeio.Client, names storeio.Names) storeio.Lis
 	return storeio.ListObject[FinishedJob]{Client: client, Name: names.GetInheritedLoadsName(), Kind: codec.KindImport, PutItem: PutFinishedJob, GetItem: GetFinishedJob}
 }
 
-// ListFinishedJobs returns those that a copy of the database in client's location inherits. The result never changes.
-func ListFinishedJobs(ctx context.Context, client *storeio.Client) (finished []FinishedJob, err error) {
-	listed, err := ListJobs(ctx, client)
+// ListFinishedJobs returns those that a copy of the database with names inherits. The result never changes.
+func ListFinishedJobs(ctx context.Context, client *storeio.Client, names storeio.Names) (finished []FinishedJob, err error) {
+	listed, err := listJobs(ctx, client, names.ID)
 	for _, job := range listed {
 		// The ID of a standby's first copy is not the caller's choice.
 		if job.isFinal() && job.Kind != KindReplicate {

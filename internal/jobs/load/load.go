@@ -19,6 +19,7 @@ import (
 
 	"github.com/nuvola-fleet/ledger/internal/base/background"
 	"github.com/nuvola-fleet/ledger/internal/base/failure"
+	"github.com/nuvola-fleet/ledger/internal/format/codec"
 	"github.com/nuvola-fleet/ledger/internal/jobs"
 	"github.com/nuvola-fleet/ledger/internal/partition/bulk"
 	"github.com/nuvola-fleet/ledger/internal/partition/directory"
@@ -41,8 +42,10 @@ type Request struct {
 	ID          string
 	Kind        jobs.Kind
 	InputDigest []byte
-	// Parameters are stored by the first call. Those of the others are ignored.
+	// Parameters and FormatVersion are stored by the first call. Those of the others are ignored.
 	Parameters json.RawMessage
+	// FormatVersion is the storage format of the database, from 3, or 0 for the current one.
+	FormatVersion int
 }
 
 // Runner stores the partitions of job, and returns their start keys. Any count of processes may run it at once.
@@ -90,7 +93,7 @@ func (r Request) startJob(ctx context.Context, client *storeio.Client) (*Job, er
 	}
 	encoded, err := json.Marshal(r.newRecord())
 	if err == nil {
-		err = bulk.CreateRecord(ctx, client, getRecordName(r.ID), encoded)
+		err = bulk.CreateRecord(ctx, client, getRecordName(r.ID), encoded, cmp.Or(r.FormatVersion, codec.FormatVersion))
 	}
 	if err != nil {
 		return nil, err

@@ -122,11 +122,15 @@ func GetJob(ctx context.Context, client *storeio.Client, id string) (*Job, error
 }
 
 // ListJobs returns all jobs of the location, and those that its database has inherited.
-func ListJobs(ctx context.Context, client *storeio.Client) (listed []*Job, err error) {
+func ListJobs(ctx context.Context, client *storeio.Client) ([]*Job, error) {
 	currentID, err := findDatabaseID(ctx, client)
 	if err != nil {
 		return nil, err
 	}
+	return listJobs(ctx, client, currentID)
+}
+
+func listJobs(ctx context.Context, client *storeio.Client, currentID storeio.DatabaseID) (listed []*Job, err error) {
 	objects, err := client.ListObjects(ctx, recordPrefix)
 	if err != nil {
 		return nil, err

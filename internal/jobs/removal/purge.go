@@ -54,19 +54,16 @@ func (r Remover) runStep(ctx context.Context, step func(context.Context) error) 
 
 // TrimVersions returns when no tree has a version that purges select. Garbage collection reclaims the replaced objects.
 func (r Remover) TrimVersions(ctx context.Context, purges ...head.Purge) error {
-	return r.purgeTrees(ctx, purges, maxTrimStepCount)
-}
-
-// PurgeTrees is TrimVersions within the memory of an erasure. EraseVersions must follow, which removes the other copies.
-func (r Remover) PurgeTrees(ctx context.Context, purges []head.Purge) error {
-	return r.purgeTrees(ctx, purges, maxErasureStepCount)
-}
-
-func (r Remover) purgeTrees(ctx context.Context, purges []head.Purge, maxStepCount int64) error {
 	if err := r.settleCommits(ctx, purges); err != nil {
 		return err
 	}
-	_, err := r.runPurges(ctx, purges, maxStepCount)
+	_, err := r.runPurges(ctx, purges, maxTrimStepCount)
+	return err
+}
+
+// PurgeTrees is TrimVersions for a standby, which has no intents, within the memory of an erasure. RunErasure must follow, which removes the other copies.
+func (r Remover) PurgeTrees(ctx context.Context, purges []head.Purge) error {
+	_, err := r.runPurges(ctx, purges, maxErasureStepCount)
 	return err
 }
 

@@ -33,7 +33,7 @@ func (r *Replica) applyPass(ctx context.Context) error {
 		})
 	})
 	if err == nil {
-		err = r.purgeBeforeGaps(ctx, purges, floors)
+		err = r.purgeBeforeCheckpoint(ctx, purges, floors)
 	}
 	if err == nil {
 		err = r.publishCheckpoint(ctx, r.pass, len(purges) > 0)

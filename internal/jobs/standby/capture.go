@@ -8,10 +8,12 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
 
+	"github.com/nuvola-fleet/ledger/internal/base/atomicmax"
 	"github.com/nuvola-fleet/ledger/internal/base/background"
 	"github.com/nuvola-fleet/ledger/internal/base/failure"
 	"github.com/nuvola-fleet/ledger/internal/catalog"
@@ -20,6 +22,7 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
 	"github.com/nuvola-fleet/ledger/internal/format/tree"
+	"github.com/nuvola-fleet/ledger/internal/jobs/removal"
 	"github.com/nuvola-fleet/ledger/internal/partition"
 	"github.com/nuvola-fleet/ledger/internal/read"
 )
@@ -46,6 +49,10 @@ type capture struct {
 
 	// writers bounds the full blocks in memory.
 	writers *semaphore.Weighted
+	// hasErasedKey means that the pass has an entry of the erasure log.
+	hasErasedKey atomic.Bool
+	// formatVersion is the highest storage format of the heads that have committed the captured versions.
+	formatVersion atomicmax.Uint64
 
 	mutex sync.Mutex
 	next  stagedPass
@@ -54,8 +61,8 @@ type capture struct {
 	size     int
 }
 
-// capturePass returns the pass that follows c.pass. If the primary is unchanged, that has the same timestamp.
-func (c *capture) capturePass(ctx context.Context) (stagedPass, error) {
+// capturePass makes c.next the pass that follows c.pass. If the primary is unchanged, that has the same timestamp.
+func (c *capture) capturePass(ctx context.Context) error {
 	c.next = stagedPass{
 		CurrentAt: c.partitions.Settings.GetWallMicros(), NextSequence: c.pass.NextSequence, LastBlock: c.listUnfinishedPurges(),
 		BlockPrefix: fmt.Sprintf("%s%016x-", c.getBlockPrefix(c.since), c.partitions.Settings.GetRandom()),
@@ -63,7 +70,7 @@ func (c *capture) capturePass(ctx context.Context) (stagedPass, error) {
 	c.source.IgnoresFloors, c.writers = true, semaphore.NewWeighted(maxWrittenBlockCount)
 	ranges, err := c.selectTimestamp(ctx)
 	if err != nil {
-		return c.next, err
+		return err
 	}
 	scans, scanContext := errgroup.WithContext(ctx)
 	scans.SetLimit(maxScanCount)
@@ -79,7 +86,7 @@ func (c *capture) capturePass(ctx context.Context) (stagedPass, error) {
 	err = scans.Wait()
 	c.finishBlock()
 	c.next.settings = copied
-	return c.next, err
+	return err
 }
 
 // stageScrubs repeats the primary's scrubs of manifests, which no comparison finds. Before format 4, the standby's own upgrade does that.
@@ -101,6 +108,7 @@ func (c *capture) selectTimestamp(ctx context.Context) (ranges []keyrange.Range,
 	c.next.Timestamp = c.since
 	maxClock := uint64(0)
 	err = c.source.Partitions.VisitHeads(ctx, keyrange.Set{copiedKeys}, func(ctx context.Context, view *partition.View, part keyrange.Set) (*partition.View, error) {
+		c.formatVersion.RaiseValue(uint64(view.FormatVersion))
 		timestamp, err := c.source.FindMaxCommitTimestamp(ctx, partition.Segment{Keys: part[0], View: view})
 		if purges := view.Head.PurgeClocks.SelectSince(c.purgeClock); len(purges) > 0 {
 			timestamp = max(timestamp, purges[0].Clock+1, c.since+1)
@@ -127,6 +135,7 @@ func (c *capture) listPurgeIDs(ctx context.Context, keys keyrange.Range) (ids []
 		if err != nil {
 			return nil, err
 		}
+		c.formatVersion.RaiseValue(uint64(view.FormatVersion))
 		for _, purge := range view.Head.PurgeClocks.SelectSince(c.purgeClock) {
 			ids = append(ids, purge.ID)
 		}
@@ -158,7 +167,7 @@ func (c *capture) captureRange(ctx context.Context, keys keyrange.Range) error {
 	if err := scans.Wait(); err != nil || len(purgeIDs) == 0 {
 		return err
 	}
-	return c.stageRemovals(ctx, keys, parts)
+	return c.stageRemovals(ctx, keys, compared, parts)
 }
 
 // scanVersions reads keys. Unless it compares them, no purge but those of purgeIDs may have changed their head.
@@ -218,6 +227,12 @@ type rangeScan struct {
 func (s *rangeScan) addVersion(ctx context.Context, version tree.Entry) error {
 	if version.Timestamp > s.since {
 		s.pending = append(s.pending, version)
+		// The erased value may have reached only an abandoned block or an unfinished PUT, which no comparison finds.
+		if strings.HasPrefix(version.Key, keyrange.ErasureNamespace) && !s.hasErasedKey.Swap(true) {
+			if err := s.addPurge(ctx, removal.NewStubPurge(0, strings.Clone(version.Key))); err != nil {
+				return err
+			}
+		}
 	}
 	if version.Key != "" && len(s.pending) < maxPendingCount {
 		return nil
@@ -250,6 +265,11 @@ func (c *capture) addVersions(ctx context.Context, versions []tree.Entry) (err e
 		err = c.addToBlock(ctx, versions[index].GetSize(), func() { c.versions = append(c.versions, versions[index]) })
 	}
 	return err
+}
+
+func (c *capture) addPurge(ctx context.Context, purge head.Purge) error {
+	purge.ID = c.partitions.NewRequestID()
+	return c.addRequest(ctx, &head.Request{Kind: head.KindPurge, Edit: &head.Edit{Purge: purge}})
 }
 
 func (c *capture) addRequest(ctx context.Context, request *head.Request) error {

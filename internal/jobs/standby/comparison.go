@@ -81,7 +81,11 @@ func newComparison(ctx context.Context, scan *rangeScan, keys keyrange.Range) *c
 	reader := scan.engine.GetReader()
 	reader.IgnoresFloors = true
 	c.pullStored, c.stopScan = iter.Pull(func(yield func(tree.Entry) bool) {
-		_, c.storedErr = reader.ScanVersions(read.WithoutValues(ctx), keys, scan.since, yield)
+		// If a running purge of the standby takes the later versions of a key, the last one read is not the current one.
+		report, err := reader.RunVersionScan(read.WithoutValues(ctx), read.VersionScan{Keys: keys, Timestamp: scan.since}, yield)
+		if c.storedErr = err; err == nil && len(report.IncompleteKeys) > 0 {
+			c.storedErr = errOvertaken
+		}
 	})
 	c.stored, _ = c.pullStored()
 	return c
@@ -172,8 +176,8 @@ func (c *comparison) finishKey() {
 	c.removed = append(c.removed, k.removal)
 }
 
-// stageRemovals stages the floors that a head of the standby lacks, and the purges that parts, which divide keys, have found.
-func (c *capture) stageRemovals(ctx context.Context, keys keyrange.Range, parts []*rangeScan) error {
+// stageRemovals stages the floors that a head of the standby lacks, and the purges that parts, which divide keys, have found in compared.
+func (c *capture) stageRemovals(ctx context.Context, keys keyrange.Range, compared keyrange.Set, parts []*rangeScan) error {
 	var floors head.HistoryFloors
 	var removed, stubbed []purgedKeys
 	for _, part := range parts {
@@ -183,7 +187,11 @@ func (c *capture) stageRemovals(ctx context.Context, keys keyrange.Range, parts 
 	if err != nil {
 		return err
 	}
-	var requests []*head.Request
+	requests, err := c.listPurgedTimestampRequests(ctx, keys, segments)
+	if err != nil {
+		return err
+	}
+	var purges []head.Purge
 	for _, floor := range floors {
 		floor.Revision, floor.StatusBound = 0, 0 // They count the primary's revisions.
 		if floor.Timestamp == 0 || !slices.ContainsFunc(segments, func(segment partition.Segment) bool {
@@ -196,20 +204,35 @@ func (c *capture) stageRemovals(ctx context.Context, keys keyrange.Range, parts 
 				"checkpoint", c.since, "floor", floor.Timestamp)
 		}
 		requests = append(requests, &head.Request{Kind: head.KindPurge, Span: floor.Keys.IntersectRange(keys), Edit: &head.Edit{Compaction: head.Compaction{Floor: floor}}})
-	}
-	purges := slices.Concat(
-		planPurges(removed, func(removed purgedKeys) (head.HistoryFloor, bool) { return findFloor(floors, removed) }),
-		planPurges(stubbed, func(purgedKeys) (head.HistoryFloor, bool) { return head.HistoryFloor{}, true }))
-	for _, purge := range purges {
-		purge.ID = c.partitions.NewRequestID()
-		requests = append(requests, &head.Request{Kind: head.KindPurge, Edit: &head.Edit{Purge: purge}})
-	}
-	for _, request := range requests {
-		if err := c.addRequest(ctx, request); err != nil {
-			return err
+		// This purge selects no version. Erased keys may also be in start keys, in abandoned blocks and in unfinished PUTs.
+		if ranges := compared.IntersectRange(floor.Keys); floor.Removal.ErasesKeys() && len(ranges) > 0 {
+			purges = append(purges, head.Purge{Ranges: ranges, Scope: floor.Keys, Pattern: floor.Pattern, Removal: floor.Removal, OmitsFloor: true})
 		}
 	}
-	return nil
+	purges = slices.Concat(purges,
+		planPurges(removed, func(removed purgedKeys) (head.HistoryFloor, bool) { return findFloor(floors, removed) }),
+		planPurges(stubbed, func(purgedKeys) (head.HistoryFloor, bool) { return head.HistoryFloor{}, true }))
+	for index := 0; index < len(requests) && err == nil; index++ {
+		err = c.addRequest(ctx, requests[index])
+	}
+	for index := 0; index < len(purges) && err == nil; index++ {
+		err = c.addPurge(ctx, purges[index])
+	}
+	return err
+}
+
+// listPurgedTimestampRequests returns those that give stored, the standby's heads of keys, the MaxPurgedTimestamp of the primary. They never had some of those values.
+func (c *capture) listPurgedTimestampRequests(ctx context.Context, keys keyrange.Range, stored []partition.Segment) (requests []*head.Request, _ error) {
+	segments, err := c.source.Partitions.LoadRange(ctx, keys, c.source.Partitions.RequireFresh())
+	for _, source := range segments {
+		timestamp := min(source.View.MaxPurgedTimestamp, c.next.Timestamp)
+		if slices.ContainsFunc(stored, func(s partition.Segment) bool {
+			return s.Keys.OverlapsRange(source.Keys) && s.View.MaxPurgedTimestamp < timestamp
+		}) {
+			requests = append(requests, &head.Request{Kind: head.KindPurge, Span: source.Keys.CloneBounds(), Edit: &head.Edit{Compaction: head.Compaction{MaxPurgedTimestamp: timestamp}}})
+		}
+	}
+	return requests, err
 }
 
 // findFloor returns the floor of the strongest removal that may have caused removed.

@@ -95,21 +95,14 @@ func (r *Replica) storePass(ctx context.Context, next stagedPass) error {
 	return nil
 }
 
-// getScratchNames returns those of the seed and the blocks, which hold values outside the heads. They look like an abandoned load.
-func getScratchNames(names storeio.Names) storeio.Names {
-	id := names.ID
-	id[len(id)-1] ^= 1
-	return storeio.NewNames(id)
-}
-
 // GetSeedPrefix starts the objects of the backup from which the standby with names is built.
 func GetSeedPrefix(names storeio.Names) string {
-	return getScratchNames(names).GetDatabasePrefix() + "seed/"
+	return names.GetScratchNames().GetDatabasePrefix() + "seed/"
 }
 
 // getBlockPrefix starts the blocks of all captures of the changes after since.
 func (r *Replica) getBlockPrefix(since uint64) string {
-	return fmt.Sprintf("%sblocks/%020d-", getScratchNames(r.getNames()).GetDatabasePrefix(), since)
+	return fmt.Sprintf("%sblocks/%020d-", r.getNames().GetScratchNames().GetDatabasePrefix(), since)
 }
 
 func (p stagedPass) getBlockName(index uint64) string {
@@ -149,7 +142,7 @@ func (r *Replica) ScrubSeed(ctx context.Context) error {
 // scrubScratch overwrites all scratch objects but the blocks of r.pass, and of the captures that may still follow it.
 func (r *Replica) scrubScratch(ctx context.Context) error {
 	client, seedPrefix, laterPrefix := r.partitions.Store, GetSeedPrefix(r.getNames()), r.getBlockPrefix(r.pass.Timestamp)
-	objects, err := client.ListObjects(ctx, getScratchNames(r.getNames()).GetDatabasePrefix())
+	objects, err := client.ListObjects(ctx, r.getNames().GetScratchNames().GetDatabasePrefix())
 	if err != nil {
 		return err
 	}

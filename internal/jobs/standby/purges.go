@@ -6,12 +6,13 @@ import (
 	"slices"
 
 	"github.com/nuvola-fleet/ledger/internal/base/background"
+	"github.com/nuvola-fleet/ledger/internal/base/failure"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
 	"github.com/nuvola-fleet/ledger/internal/jobs/removal"
 )
 
-// A purge takes seconds, and after purgeBeforeGaps no checkpoint depends on it. It therefore runs beside the later passes, each of which stages it again until it has finished.
+// A purge takes seconds, and after purgeBeforeCheckpoint no checkpoint depends on it. It therefore runs beside the later passes, each of which stages it again until it has finished.
 
 // maxCarriedSize bounds the bytes of those purges. A pass with more waits for them.
 const maxCarriedSize = 1 << 20
@@ -67,11 +68,13 @@ func (r *Replica) waitForPurges() error {
 	return nil
 }
 
-// purgeBeforeGaps precedes the checkpoint of r.pass, whose floors the heads must have. Under a floor above the stored checkpoint, the
-// primary may have removed versions that the standby never got. Readers take a key's history, and a stream, to be complete from its oldest
-// stored version, so the earlier versions must leave the trees first. Until then, the floors refuse the reads of those keys at the stored checkpoint.
-func (r *Replica) purgeBeforeGaps(ctx context.Context, purges block, floors []head.HistoryFloor) error {
-	if len(purges) == 0 || len(floors) == 0 {
+// purgeBeforeCheckpoint precedes the checkpoint of r.pass, whose floors the heads must have. That state may show an erasure as
+// completed, so the erased versions leave the trees first: no read and no backup of it has them.
+//
+// So do some trimmed ones. Under a floor above the stored checkpoint, the primary may have removed versions that the standby never got,
+// and readers take a key's history, and a stream, to be complete from its oldest stored version. Until the checkpoint, the floors refuse the reads of those keys.
+func (r *Replica) purgeBeforeCheckpoint(ctx context.Context, purges block, floors []head.HistoryFloor) error {
+	if len(purges) == 0 {
 		return nil
 	}
 	checkpoint, err := r.LoadCheckpoint(ctx)
@@ -88,7 +91,12 @@ func (r *Replica) purgeBeforeGaps(ctx context.Context, purges block, floors []he
 	var selected []head.Purge
 	for _, request := range purges {
 		purge := request.Edit.Purge
-		if purge.Ranges = purge.Ranges.SubtractSet(otherKeys); purge.Removal != head.RemovalNone && len(purge.Ranges) > 0 {
+		if purge.Removal == head.RemovalTrimmed {
+			purge.Ranges = purge.Ranges.SubtractSet(otherKeys)
+		} else if r.runs[purge.ID] != nil {
+			continue // An earlier checkpoint has waited for it.
+		}
+		if len(purge.Ranges) > 0 && purge.MaxEndTimestamp != 0 {
 			selected = append(selected, purge)
 		}
 	}
@@ -97,15 +105,24 @@ func (r *Replica) purgeBeforeGaps(ctx context.Context, purges block, floors []he
 
 func (r *Replica) runPurges(ctx context.Context, purges []head.Purge) error {
 	return r.removeVersions(ctx, purges, func(ctx context.Context, erasures []head.Purge) error {
-		return errors.Join(removal.NewRemover(r.engine).EraseVersions(ctx, erasures), r.scrubScratch(ctx))
+		if err := r.scrubScratch(ctx); err != nil {
+			return err
+		}
+		err := removal.NewRemover(r.engine).RunErasure(ctx, erasures)
+		if errors.Is(err, failure.ErrVersionedBucket) {
+			r.partitions.Telemetry.ReportFailure(ctx, "erase in the standby", err)
+			return updateState(ctx, r.partitions.Store, r.getNames(), storedState{hasNoncurrentVersions: true})
+		}
+		return err
 	})
 }
 
-// removeVersions runs the trims among purges, and passes the others to erase.
+// removeVersions runs the trims that repeat those of the primary, and passes the other purges to erase.
+// A difference under the floor of a trim may be the work of an erasure or a drop that the trim has overtaken.
 func (r *Replica) removeVersions(ctx context.Context, purges []head.Purge, erase func(context.Context, []head.Purge) error) error {
 	var trims, erasures []head.Purge
 	for _, purge := range purges {
-		if purge.Removal == head.RemovalTrimmed {
+		if purge.Removal == head.RemovalTrimmed && !purge.OmitsFloor {
 			trims = append(trims, purge)
 		} else {
 			erasures = append(erasures, purge)

@@ -5,7 +5,7 @@
 //   - One conditional PUT stages a pass. It succeeds only if the previous pass is completely applied and no promotion has sealed that.
 //   - Only staged requests reach the heads, and each takes effect once. Any process can therefore finish any pass, at any later time.
 //   - A checkpoint is published only when all heads have its versions and history floors. Readers see no later version.
-//   - By then, no tree has a version that precedes one which the primary has removed before it was copied.
+//   - By then, no tree has a version that the primary had erased, or that precedes one which it has removed before it was copied.
 //   - Each pass has the unfinished purges of its predecessor.
 //   - A promotion seals the last staged pass and finishes it, with its purges. A paused process can then only repeat what has been applied.
 //   - A planned promotion seals only the standby that the primary stores as the successor for the version of its read-only fence.
@@ -34,6 +34,7 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/partition"
 	"github.com/nuvola-fleet/ledger/internal/partition/bulk"
 	"github.com/nuvola-fleet/ledger/internal/partition/directory"
+	"github.com/nuvola-fleet/ledger/internal/policy"
 	"github.com/nuvola-fleet/ledger/internal/storeio"
 )
 
@@ -70,22 +71,25 @@ type Replica struct {
 	inherited *inherit.State
 	// missesNoPurge means that the stored state has had noMissedPurge.
 	missesNoPurge bool
+	// upgrade is the last argument with which upgradeFormat has succeeded.
+	upgradeFormat FormatUpgrader
+	upgrade       directory.Upgrade
 }
 
 // OpenReplica returns failure.ErrInvalidArgument unless the database of e is a standby.
-func OpenReplica(e *engine.Engine) (*Replica, error) {
+func OpenReplica(e *engine.Engine, upgradeFormat FormatUpgrader) (*Replica, error) {
 	partitions := e.GetReader().Partitions
 	if partitions.Directory.Standby == nil {
 		return nil, fmt.Errorf("%w: the store holds a database that is not a standby, or has been promoted", failure.ErrInvalidArgument)
 	}
-	return &Replica{engine: e, partitions: partitions, hints: &purgeHints{byID: map[uint64]purgeHint{}}}, nil
+	return &Replica{engine: e, partitions: partitions, upgradeFormat: upgradeFormat, hints: &purgeHints{byID: map[uint64]purgeHint{}}}, nil
 }
 
 // PrepareDatabase makes load a standby. It must precede the creation of the database. startTimestamp is that of the first pass of the loaded backup.
 func PrepareDatabase(ctx context.Context, load bulk.Load, primary *engine.Engine, first directory.Checkpoint, startTimestamp uint64) error {
 	state, err := inherit.LoadState(ctx, primary.GetReader().Partitions, nil)
 	if err == nil {
-		err = updateState(ctx, load.Client, load.GetNames(), storedState{state.EncodeState(), first.Timestamp, startTimestamp})
+		err = updateState(ctx, load.Client, load.GetNames(), storedState{inherited: state.EncodeState(), timestamp: first.Timestamp, purgeClock: startTimestamp})
 	}
 	var promotion directory.Checkpoint
 	if partitions := primary.GetReader().Partitions; err == nil {
@@ -150,9 +154,10 @@ type follower struct {
 	*Replica
 	primary *engine.Engine
 	// currentAt is the highest Checkpoint.CurrentAt that was read.
-	currentAt   atomicmax.Uint64
-	protection  *removal.Protection
-	protectedAt time.Time
+	currentAt atomicmax.Uint64
+	// releaseProtection is nil without a protection.
+	releaseProtection func(context.Context)
+	protectedAt       time.Time
 }
 
 func (f *follower) getLagSeconds() float64 {
@@ -218,7 +223,7 @@ func (f *follower) waitUntilStalled(ctx context.Context) {
 
 // moveProtection keeps the primary's retention policies from removing versions that the standby still lacks.
 func (f *follower) moveProtection(ctx context.Context) error {
-	if f.protection != nil && time.Since(f.protectedAt) < protectionInterval {
+	if f.releaseProtection != nil && time.Since(f.protectedAt) < protectionInterval {
 		return nil
 	}
 	next, err := removal.NewRemover(f.primary).ProtectTimestamp(ctx, keyrange.Set{copiedKeys}, f.pass.Timestamp)
@@ -228,34 +233,56 @@ func (f *follower) moveProtection(ctx context.Context) error {
 	return err
 }
 
+// replaceProtection ends next after policy.MaxRemovalDelay, because a pass waits for an unreachable standby without a limit.
 func (f *follower) replaceProtection(ctx context.Context, next *removal.Protection) {
-	if f.protection != nil {
-		f.protection.Release(ctx)
+	if f.releaseProtection != nil {
+		f.releaseProtection(ctx)
 	}
-	f.protection, f.protectedAt = next, time.Now()
+	if f.releaseProtection, f.protectedAt = nil, time.Now(); next != nil {
+		timer := time.AfterFunc(policy.MaxRemovalDelay, func() { next.Release(ctx) })
+		f.releaseProtection = func(ctx context.Context) {
+			if timer.Stop() {
+				next.Release(ctx)
+			}
+		}
+	}
 }
 
 // runPass copies the changes since r.pass, which must be applied.
 func (r *Replica) runPass(ctx context.Context, primary *engine.Engine) (err error) {
-	var next stagedPass
 	purgeClock, err := r.loadPurgeClock(ctx)
 	if err != nil {
 		return err
 	}
-	isComplete, err := removal.NewRemover(primary).RepeatPass(ctx, 0, maxCaptureCount, func() (bool, error) {
-		next, err = (&capture{Replica: r, primary: primary, source: primary.GetReader(), since: r.pass.Timestamp, purgeClock: purgeClock}).capturePass(ctx)
-		if errors.Is(err, errOvertaken) {
-			return false, nil
-		}
-		return true, err
-	})
-	switch {
-	case err != nil:
+	completeVersion, err := r.loadPrimaryFormat(ctx, primary)
+	if err != nil {
 		return err
-	case !isComplete:
+	}
+	var last *capture
+	isComplete, err := removal.NewRemover(primary).RepeatPass(ctx, 0, maxCaptureCount, func() (bool, error) {
+		last = &capture{Replica: r, primary: primary, source: primary.GetReader(), since: r.pass.Timestamp, purgeClock: purgeClock}
+		if err := last.capturePass(ctx); !errors.Is(err, errOvertaken) {
+			return true, err
+		}
+		return false, nil
+	})
+	if err != nil {
+		return err
+	} else if !isComplete {
 		return fmt.Errorf("%w: removals have overtaken %d captures of the primary", failure.ErrRetryable, maxCaptureCount)
-	case next.Timestamp == r.pass.Timestamp:
-		return errors.Join(r.finishIdlePass(ctx, next), r.recordComparedPurges(ctx))
+	}
+	if err := r.followUpgrade(ctx, directory.Upgrade{Target: int(last.formatVersion.GetValue()), Stage: directory.StageMigrating}); err != nil {
+		return err
+	}
+	if err := r.stageAndApplyPass(ctx, last.next); err != nil {
+		return err
+	}
+	return errors.Join(r.recordComparedPurges(ctx), r.followUpgrade(ctx, directory.Upgrade{Target: completeVersion, Stage: directory.StageComplete}))
+}
+
+func (r *Replica) stageAndApplyPass(ctx context.Context, next stagedPass) error {
+	if next.Timestamp == r.pass.Timestamp {
+		return r.finishIdlePass(ctx, next)
 	}
 	if err := r.storePass(ctx, next); err != nil {
 		if errors.Is(err, errPassLost) && next.BlockCount > 0 {
@@ -263,7 +290,7 @@ func (r *Replica) runPass(ctx context.Context, primary *engine.Engine) (err erro
 		}
 		return err
 	}
-	return errors.Join(r.applyPass(ctx), r.recordComparedPurges(ctx))
+	return r.applyPass(ctx)
 }
 
 // finishIdlePass follows a capture that has found no commit. The next pass may be far away, and finished purges name erased keys.
@@ -339,7 +366,7 @@ func (r *Replica) Promote(ctx context.Context, primary *Primary) error {
 		},
 		func(ctx context.Context) error {
 			// Erasures and sweeps then reclaim what a paused process still uploads.
-			_, err := bulk.RegisterLoad(ctx, client, getScratchNames(r.getNames()).ID)
+			_, err := bulk.RegisterLoad(ctx, client, r.getNames().GetScratchNames().ID)
 			return errors.Join(err, r.scrubScratch(ctx))
 		},
 	}

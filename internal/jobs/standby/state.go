@@ -22,6 +22,8 @@ type storedState struct {
 	// purgeClock is the lowest clock of a purge of the primary that the passes so far may have missed.
 	// The first copy is a backup, which lacks an erasure that is running when it ends.
 	purgeClock uint64
+	// hasNoncurrentVersions means that an erasure has found the standby's bucket to be versioned.
+	hasNoncurrentVersions bool
 }
 
 // noMissedPurge is the purgeClock once a pass has compared the keys of those purges.
@@ -34,9 +36,10 @@ func getStateObject(client *storeio.Client, names storeio.Names) storeio.ListObj
 			e.PutString(string(s.inherited))
 			e.PutUint(s.timestamp)
 			e.PutUint(s.purgeClock)
+			e.PutBool(s.hasNoncurrentVersions)
 		},
 		GetItem: func(d *codec.Decoder) storedState {
-			return storedState{[]byte(d.GetString()), d.GetUint(), d.GetUint()}
+			return storedState{[]byte(d.GetString()), d.GetUint(), d.GetUint(), d.GetBool()}
 		},
 	}
 }
@@ -53,10 +56,16 @@ func updateState(ctx context.Context, client *storeio.Client, names storeio.Name
 		if next.timestamp != 0 && next.timestamp >= stored.timestamp && !bytes.Equal(next.inherited, stored.inherited) {
 			stored.inherited, stored.timestamp = next.inherited, next.timestamp
 		}
-		stored.purgeClock = max(stored.purgeClock, next.purgeClock)
+		stored.purgeClock, stored.hasNoncurrentVersions = max(stored.purgeClock, next.purgeClock), stored.hasNoncurrentVersions || next.hasNoncurrentVersions
 		return []storedState{stored}
 	})
 	return err
+}
+
+// CheckHasNoncurrentVersions reports whether old object versions of the database of e hold values that it has erased as a standby.
+func CheckHasNoncurrentVersions(ctx context.Context, e *engine.Engine) (bool, error) {
+	stored, err := (&Replica{partitions: e.GetReader().Partitions}).loadState(ctx)
+	return stored.hasNoncurrentVersions, err
 }
 
 // loadPurgeClock returns the clock from which the pass after r.pass must follow the purges of the primary.

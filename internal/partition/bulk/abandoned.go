@@ -41,8 +41,19 @@ func ReclaimAbandonedLoads(ctx context.Context, client *storeio.Client, currentI
 	return err
 }
 
+// listLoadObjects includes the scratch objects of a first copy. A promotion registers those as a load, whose counterpart is the database currentID.
+func listLoadObjects(ctx context.Context, client *storeio.Client, loadID, currentID storeio.DatabaseID) ([]objectstore.ObjectInfo, error) {
+	names := storeio.NewNames(loadID)
+	objects, err := client.ListObjects(ctx, names.GetDatabasePrefix())
+	if err != nil || names.GetScratchNames().ID == currentID {
+		return objects, err
+	}
+	scratch, err := client.ListObjects(ctx, names.GetScratchNames().GetDatabasePrefix())
+	return append(objects, scratch...), err
+}
+
 func reclaimLoad(ctx context.Context, client *storeio.Client, loadID, currentID storeio.DatabaseID) error {
-	objects, err := client.ListObjects(ctx, storeio.NewNames(loadID).GetDatabasePrefix())
+	objects, err := listLoadObjects(ctx, client, loadID, currentID)
 	if err != nil {
 		return err
 	}
@@ -55,7 +66,7 @@ func reclaimLoad(ctx context.Context, client *storeio.Client, loadID, currentID 
 
 // ReclaimObjects overwrites the objects of l, which must be unable to create its database.
 func (l Load) ReclaimObjects(ctx context.Context) error {
-	objects, err := l.Client.ListObjects(ctx, l.GetNames().GetDatabasePrefix())
+	objects, err := listLoadObjects(ctx, l.Client, l.Record.DatabaseID, storeio.DatabaseID{})
 	if err != nil {
 		return err
 	}

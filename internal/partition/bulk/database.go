@@ -39,6 +39,9 @@ type Load struct {
 // GetNames returns the names under which all processes of l store their partitions.
 func (l Load) GetNames() storeio.Names { return storeio.NewNames(l.Record.DatabaseID) }
 
+// initializeHead gives h what all heads of l have, whichever release resumes it.
+func (l Load) initializeHead(h *head.Head) { h.FormatVersion, h.Fences = l.Record.Version, l.Fences }
+
 // WritePartitions passes a Writer for each of starts, which ascend from the idempotency namespace,
 // to addVersions. It stores no head unless that succeeds. Every call must add the same versions.
 func (l Load) WritePartitions(ctx context.Context, starts []string, addVersions func(writers []*Writer) error) error {
@@ -46,7 +49,7 @@ func (l Load) WritePartitions(ctx context.Context, starts []string, addVersions 
 	for index, end := range slices.Concat(starts[1:], []string{""}) {
 		writers[index] = NewWriter(ctx, l.Client, names, keyrange.Range{Start: starts[index], End: end})
 		defer writers[index].Close()
-		writers[index].head.Fences = l.Fences
+		l.initializeHead(writers[index].head)
 	}
 	callWriters := func(method func(*Writer) error) error {
 		return background.RunParallel(ctx, len(writers), func(_ context.Context, index int) error { return method(writers[index]) })
@@ -77,7 +80,7 @@ func (l Load) FinishLoad(ctx context.Context, starts []string) error {
 	starts, isStored := append(statusStarts, starts...), map[string]bool{}
 	err := background.RunParallel(ctx, len(statusStarts), func(ctx context.Context, index int) error {
 		empty := head.NewHead(keyrange.Range{Start: starts[index], End: starts[index+1]})
-		empty.Fences = l.Fences
+		l.initializeHead(empty)
 		return l.Client.CreateObject(ctx, names.GetHeadName(head.GetID(starts[index])), head.EncodeHead(empty))
 	})
 	if err != nil {

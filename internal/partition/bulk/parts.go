@@ -7,23 +7,20 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
 	"github.com/nuvola-fleet/ledger/internal/format/tree"
-	"github.com/nuvola-fleet/ledger/internal/storeio"
 )
 
 // Partition is one that several processes build. Each stores the leaves of a part of the keys, and one then
 // stores the nodes above all leaves. Objects are named by content, so a repetition of either step leaves no garbage.
 type Partition struct {
-	Client   *storeio.Client
-	Names    storeio.Names
+	Load     Load
 	Keys     keyrange.Range
 	IsCoarse bool
-	Fences   []head.Fence
 }
 
 // NewWriter returns a Writer that takes the encoded parts. The caller must call Close.
 func (p Partition) NewWriter(ctx context.Context) *Writer {
-	w := NewWriter(ctx, p.Client, p.Names, p.Keys)
-	w.head.Fences = p.Fences
+	w := NewWriter(ctx, p.Load.Client, p.Load.GetNames(), p.Keys)
+	p.Load.initializeHead(w.head)
 	if w.storedNames, w.residentBudget, w.hasFixedShape = map[string]bool{}, 0, true; p.IsCoarse {
 		w.setCoarseShape()
 	}

@@ -21,7 +21,7 @@ type Record struct {
 	LoadTime   uint64
 	// Job is the state of the load's job. It is empty for a load plan, and up to version 0.4.
 	Job []byte
-	// Version is the storage format of the envelope.
+	// Version is the storage format of the envelope and, if there is a Job, of the loaded database.
 	Version int
 
 	eTag objectstore.ETag
@@ -34,7 +34,7 @@ func (r Record) encodeRecord() []byte {
 		return codec.SealEnvelope(codec.KindImport, e.Bytes)
 	}
 	e.PutString(string(r.Job))
-	return codec.Envelope{Kind: codec.KindImport, Version: codec.Format3}.SealPayload(e.Bytes)
+	return codec.Envelope{Kind: codec.KindImport, Version: r.Version}.SealPayload(e.Bytes)
 }
 
 func (r *Record) decodeRecord(object objectstore.Object) error {
@@ -57,11 +57,11 @@ func ReadRecord(ctx context.Context, client *storeio.Client, name string) (Recor
 }
 
 // CreateRecord stores a record with a new database ID, unless one has name.
-func CreateRecord(ctx context.Context, client *storeio.Client, name string, job []byte) error {
+func CreateRecord(ctx context.Context, client *storeio.Client, name string, job []byte, formatVersion int) error {
 	if err := directory.ProbeStore(ctx, client); err != nil {
 		return err
 	}
-	record := Record{Name: name, Job: job}
+	record := Record{Name: name, Job: job, Version: formatVersion}
 	client.Settings.FillRandom(record.DatabaseID[:])
 	return record.createAtPresent(ctx, client)
 }
@@ -76,7 +76,7 @@ func (r Record) createAtPresent(ctx context.Context, client *storeio.Client) (er
 
 // ReplaceJob stores job, unless the record has changed since r was read. Either way, r becomes the stored record.
 func (r *Record) ReplaceJob(ctx context.Context, client *storeio.Client, job []byte) error {
-	changed := Record{DatabaseID: r.DatabaseID, LoadTime: r.LoadTime, Job: job}
+	changed := Record{DatabaseID: r.DatabaseID, LoadTime: r.LoadTime, Job: job, Version: r.Version}
 	object, _, err := client.SwapObject(ctx, storeio.Swap{Name: r.Name, Body: changed.encodeRecord(), ExpectedETag: r.eTag})
 	if err != nil {
 		return err

@@ -1,0 +1,35 @@
+package standby
+
+import (
+	"context"
+
+	"github.com/nuvola-fleet/ledger/internal/engine"
+	"github.com/nuvola-fleet/ledger/internal/format/codec"
+	"github.com/nuvola-fleet/ledger/internal/partition/directory"
+)
+
+// A standby has the storage format of its primary, so that the primary's instances can fail over to it. Its upgrade begins before a
+// pass with versions of the later format is staged. It is complete only once a pass has all that the primary's upgrade has committed.
+
+// FormatUpgrader brings the standby to an upgrade, whose stage is StageMigrating or StageComplete.
+type FormatUpgrader func(context.Context, directory.Upgrade) error
+
+// loadPrimaryFormat returns the last format whose upgrade is complete in primary. It sends no request unless the standby can still follow one.
+func (r *Replica) loadPrimaryFormat(ctx context.Context, primary *engine.Engine) (version int, err error) {
+	format := primary.GetReader().Partitions.Directory.Format
+	if max(format.GetVersion(), r.partitions.Directory.Format.GetVersion()) < codec.FormatVersion {
+		err = format.ReloadMarker(ctx)
+	}
+	return format.GetVersion(), err
+}
+
+func (r *Replica) followUpgrade(ctx context.Context, upgrade directory.Upgrade) error {
+	if upgrade.Target <= r.partitions.Directory.Format.GetVersion() || !r.upgrade.IsBefore(upgrade) {
+		return nil
+	}
+	err := r.upgradeFormat(ctx, upgrade)
+	if err == nil {
+		r.upgrade = upgrade
+	}
+	return err
+}
