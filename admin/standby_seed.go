@@ -59,7 +59,8 @@ func seedStandby(ctx context.Context, store objectstore.Store, client *storeio.C
 				return err
 			}
 			job.Origin = directory.Origin{} // The promotion stores it.
-			first := directory.Checkpoint{Primary: primaryID, Location: options.PrimaryLocation, Timestamp: restore.header.Timestamp, CurrentAt: job.Record.LoadTime}
+			// The backup may have values that were erased meanwhile.
+			first := directory.Checkpoint{HasPurges: true, Primary: primaryID, Location: options.PrimaryLocation, Timestamp: restore.header.Timestamp, CurrentAt: job.Record.LoadTime}
 			return standby.PrepareDatabase(ctx, job.Load, source, first, restore.passes[0].Header.Timestamp)
 		})
 		return starts, result, err

@@ -103,7 +103,7 @@ func VerifyDatabase(ctx context.Context, store objectstore.Store, options Verify
 				return err
 			}
 		}
-		return v.checkSideObjects(ctx)
+		return v.checkSideObjects(ctx, dir.Standby != nil)
 	})
 	v.report.Faults = []Fault{}
 	for _, name := range slices.Sorted(maps.Keys(v.faults)) {

@@ -3,35 +3,34 @@ package admin
 import (
 	"context"
 	"errors"
+	"maps"
+	"slices"
 
+	"github.com/nuvola-fleet/ledger/internal/base/background"
 	"github.com/nuvola-fleet/ledger/internal/format/codec"
+	"github.com/nuvola-fleet/ledger/internal/jobs/inherit"
+	"github.com/nuvola-fleet/ledger/internal/jobs/standby"
 	"github.com/nuvola-fleet/ledger/internal/partition/bulk"
+	"github.com/nuvola-fleet/ledger/internal/storeio"
 	"github.com/nuvola-fleet/ledger/objectstore"
 )
 
-// checkSideObjects checks the envelopes of the optional objects that no head references, and on which commits, backups, erasures, retention and feeds depend.
-func (v *verifier) checkSideObjects(ctx context.Context) error {
-	kinds := map[string]codec.Kind{
-		v.names.GetRegistryName(): codec.KindRegistry, v.names.GetOriginName(): codec.KindImport, v.names.GetAncestorsName(): codec.KindImport,
-		v.names.GetSweepScheduleName(): codec.KindSweepSchedule, v.names.GetClockReportsName(): codec.KindClockReports,
-		v.names.GetClockLagsName(): codec.KindClockReports, v.names.GetOracleName(): codec.KindOracle, v.names.GetLastLoadedTimestampName(): codec.KindImport,
-		v.names.GetStandbyPrefix() + "checkpoint": codec.KindStandby, v.names.GetStandbyPrefix() + "pass": codec.KindStandby, v.names.GetStandbyPrefix() + "purges": codec.KindStandby,
-		v.names.GetStandbyPrefix() + "successor": codec.KindStandby, v.names.GetStandbyPrefix() + "state": codec.KindStandby, v.names.GetInheritedLoadsName(): codec.KindImport,
-	}
+// checkSideObjects checks the envelopes of the objects that no head references, except those of which each instance or partition may have one.
+func (v *verifier) checkSideObjects(ctx context.Context, isStandby bool) error {
+	kinds := inherit.ListFixedNames(v.names)
 	if err := v.client.VisitObjects(ctx, bulk.RecordPrefix, func(object objectstore.ObjectInfo) { kinds[object.Name] = codec.KindImport }); err != nil {
 		return err
 	}
-	for name, kind := range kinds {
-		object, err := v.client.GetObject(ctx, name, objectstore.NoETag)
-		if errors.Is(err, objectstore.ErrNotFound) {
-			continue
+	names := slices.Collect(maps.Keys(kinds))
+	return background.RunParallel(ctx, len(names), func(ctx context.Context, index int) error {
+		object, err := v.client.GetObject(ctx, names[index], objectstore.NoETag)
+		if isMissing := errors.Is(err, objectstore.ErrNotFound); isMissing && isStandby && slices.Contains(standby.ListRequiredObjects(v.names), names[index]) {
+			err = storeio.NewMissingObjectError(names[index])
+		} else if isMissing {
+			return nil
+		} else if err == nil {
+			_, err = codec.OpenEnvelope(kinds[names[index]], object.Body)
 		}
-		if err == nil {
-			_, err = codec.OpenEnvelope(kind, object.Body)
-		}
-		if err := v.recordFault(name, err); err != nil {
-			return err
-		}
-	}
-	return nil
+		return v.recordFault(names[index], err)
+	})
 }

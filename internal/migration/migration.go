@@ -28,7 +28,7 @@ type step struct {
 // everyFormat is the version of the steps that each upgrade runs.
 const everyFormat = 0
 
-// steps is ordered by stage.
+// steps is ordered by stage. A standby runs those of format 4 too, and can commit no transaction.
 var steps = []step{
 	{2, directory.StagePending, "revoke the exports of format 1", (*upgrade).revokeExports},
 	{everyFormat, directory.StageMigrating, "rewrite the registry", (*upgrade).rewriteRegistry},
@@ -59,18 +59,25 @@ func FinalizeUpgrade(ctx context.Context, e *engine.Engine) error {
 	}
 	// An upgrade that an earlier release has begun ends first, so that the active format never decreases.
 	for u.format.GetVersion() < codec.FormatVersion {
-		if err := u.runUpgrade(ctx, u.format.GetUpgrade().Target); err != nil {
+		if err := u.runUpgrade(ctx, directory.Upgrade{Target: u.format.GetUpgrade().Target, Stage: directory.StageComplete}); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-func (u *upgrade) runUpgrade(ctx context.Context, target int) error {
+// UpgradeStandby runs the steps up to those of last in the standby that e has opened. If that is promoted before StageComplete, FinalizeUpgrade runs the rest.
+func UpgradeStandby(ctx context.Context, e *engine.Engine, last directory.Upgrade) error {
+	partitions := e.GetResolver().Partitions
+	return (&upgrade{engine: e, partitions: partitions, format: partitions.Directory.Format}).runUpgrade(ctx, last)
+}
+
+func (u *upgrade) runUpgrade(ctx context.Context, last directory.Upgrade) error {
+	target := last.Target
 	u.target = target
 	for _, next := range steps {
 		progress := directory.Upgrade{Target: target, Stage: next.stage}
-		if next.version != everyFormat && (next.version <= u.format.GetVersion() || next.version > target) || progress.IsBefore(u.format.GetUpgrade()) {
+		if next.version != everyFormat && (next.version <= u.format.GetVersion() || next.version > target) || progress.IsBefore(u.format.GetUpgrade()) || last.IsBefore(progress) {
 			continue
 		}
 		if err := u.advanceStage(ctx, progress); err != nil {
@@ -80,7 +87,7 @@ func (u *upgrade) runUpgrade(ctx context.Context, target int) error {
 			return fmt.Errorf("%s: %w", next.description, err)
 		}
 	}
-	return u.advanceStage(ctx, directory.Upgrade{Target: target, Stage: directory.StageComplete})
+	return u.advanceStage(ctx, last)
 }
 
 func (u *upgrade) advanceStage(ctx context.Context, progress directory.Upgrade) error {

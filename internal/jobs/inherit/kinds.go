@@ -4,6 +4,9 @@ import (
 	"regexp"
 	"strings"
 	"sync"
+
+	"github.com/nuvola-fleet/ledger/internal/format/codec"
+	"github.com/nuvola-fleet/ledger/internal/storeio"
 )
 
 // CopyRule says what a copy has of a kind.
@@ -36,9 +39,11 @@ const (
 
 // Kind is one kind of stored content.
 type Kind struct {
-	// Objects is a regular expression for the whole names of its objects, in which DB stands for a database ID. HeadFields
+	// Objects has names, separated by |, in which DB stands for a database ID and .* for any text. HeadFields
 	// and Fences instead list fields of head.Head, and the functions of package head that return fences.
 	Objects, HeadFields, Fences string
+	// Envelope is the kind of the objects in ListFixedNames.
+	Envelope codec.Kind
 	// Load is the rule for a restore and for the import of a whole export. Standby is that for a standby, once it is promoted.
 	Load, Standby CopyRule
 	Erasure       ErasureRule
@@ -50,22 +55,32 @@ type Kind struct {
 // To pass new content on to all copies, add a field to State, and give its row a carrier.
 var Kinds = []Kind{
 	{Objects: `descriptor|DB/directory/.*`, Load: Rebuilt, Standby: Rebuilt, Erasure: Rewritten},
-	{Objects: `descriptor-created|DB/legacy-values|DB/last-loaded-timestamp`, Load: Rebuilt, Standby: Rebuilt, Erasure: NoData},
+	{Objects: `DB/legacy-values`, Envelope: codec.KindProbe, Load: Rebuilt, Standby: Rebuilt, Erasure: NoData},
+	{Objects: `DB/last-loaded-timestamp`, Envelope: codec.KindImport, Load: Rebuilt, Standby: Rebuilt, Erasure: NoData},
+	{Objects: `descriptor-created`, Load: Rebuilt, Standby: Rebuilt, Erasure: NoData},
 	{Objects: `DB/heads/.*`, Load: Transferred, Standby: Transferred, Erasure: Rewritten},
 	{Objects: `DB/objects/.*`, Load: Transferred, Standby: Transferred, Erasure: Emptied},
-	{Objects: `DB/origin|DB/ancestors`, Load: Transferred, Standby: Transferred, Erasure: NoData},
-	{Objects: `DB/retention/registry`, Load: Inherited, Standby: Inherited, Erasure: NoData, carrier: retentionCarrier},
-	{Objects: `DB/clock-reports|DB/clock-lags`, Load: Inherited, Standby: Inherited, Erasure: NoData, carrier: clockLagCarrier},
-	{Objects: `imports/job-.*|DB/inherited-loads`, Load: Inherited, Standby: Inherited, Erasure: NoData, carrier: loadCarrier},
+	{Objects: `DB/origin|DB/ancestors`, Envelope: codec.KindImport, Load: Transferred, Standby: Transferred, Erasure: NoData},
+	{Objects: `DB/retention/registry`, Envelope: codec.KindRegistry, Load: Inherited, Standby: Inherited, Erasure: NoData, carrier: retentionCarrier},
+	{Objects: `DB/clock-reports|DB/clock-lags`, Envelope: codec.KindClockReports, Load: Inherited, Standby: Inherited, Erasure: NoData, carrier: clockLagCarrier},
+	{Objects: `imports/job-.*|DB/inherited-loads`, Envelope: codec.KindImport, Load: Inherited, Standby: Inherited, Erasure: NoData, carrier: loadCarrier},
 	{Objects: `imports/.*|probe|versioned-bucket`, Load: Omitted, Standby: Omitted, Erasure: NoData},
-	{Objects: `DB/standby/(checkpoint|state)`, Load: Omitted, Standby: Rebuilt, Erasure: NoData},
-	{Objects: `DB/standby/pass`, Load: Omitted, Standby: Rebuilt, Erasure: Rewritten},
-	{Objects: `DB/standby/successor`, Load: Omitted, Standby: Omitted, Erasure: NoData},
-	{Objects: `DB/standby/purges`, Load: Omitted, Standby: Omitted, Erasure: Rewritten},
-	{Objects: `DB/(seed|blocks)/.*`, Load: Omitted, Standby: Omitted, Erasure: Emptied},
+	{Objects: `DB/standby/checkpoint|DB/standby/state`, Envelope: codec.KindStandby, Load: Omitted, Standby: Rebuilt, Erasure: NoData},
+	{Objects: `DB/standby/pass`, Envelope: codec.KindStandby, Load: Omitted, Standby: Rebuilt, Erasure: Rewritten},
+	{Objects: `DB/standby/successor`, Envelope: codec.KindStandby, Load: Omitted, Standby: Omitted, Erasure: NoData},
+	{Objects: `DB/standby/purges`, Envelope: codec.KindStandby, Load: Omitted, Standby: Omitted, Erasure: Rewritten},
+	{Objects: `DB/seed/.*|DB/blocks/.*`, Load: Omitted, Standby: Omitted, Erasure: Emptied},
 	{Objects: `DB/load/.*|DB/outboxes/.*`, Load: Omitted, Standby: Omitted, Erasure: Rewritten},
-	{Objects: `DB/exports/.*|DB/last-backup|DB/sweep-schedule|DB/retention/.*|DB/timestamp-oracle`, Load: Omitted, Standby: Omitted, Erasure: NoData},
-	{Objects: `DB/(members|leases|contention|activity)/.*|DB/table-writers`, Load: Omitted, Standby: Omitted, Erasure: NoData},
+	{Objects: `DB/last-backup`, Envelope: codec.KindSchedule, Load: Omitted, Standby: Omitted, Erasure: NoData},
+	{Objects: `DB/sweep-schedule`, Envelope: codec.KindSweepSchedule, Load: Omitted, Standby: Omitted, Erasure: NoData},
+	{Objects: `DB/timestamp-oracle`, Envelope: codec.KindOracle, Load: Omitted, Standby: Omitted, Erasure: NoData},
+	{Objects: `DB/exports/.*|DB/retention/.*`, Load: Omitted, Standby: Omitted, Erasure: NoData},
+	{Objects: `DB/members/roster`, Envelope: codec.KindRoster, Load: Omitted, Standby: Omitted, Erasure: NoData},
+	{Objects: `DB/members/assignment`, Envelope: codec.KindAssignment, Load: Omitted, Standby: Omitted, Erasure: NoData},
+	{Objects: `DB/activity/viewers`, Envelope: codec.KindViewers, Load: Omitted, Standby: Omitted, Erasure: NoData},
+	{Objects: `DB/members/.*|DB/activity/.*`, Load: Omitted, Standby: Omitted, Erasure: NoData},
+	{Objects: `DB/table-writers`, Envelope: codec.KindTableWriters, Load: Omitted, Standby: Omitted, Erasure: NoData},
+	{Objects: `DB/leases/.*|DB/contention/.*`, Load: Omitted, Standby: Omitted, Erasure: NoData},
 
 	{HeadFields: "Live History LiveRoot HistoryRoot RangeDeletions HistoryFloors", Load: Transferred, Standby: Transferred, Erasure: Rewritten},
 	{HeadFields: "MaxPurgedTimestamp", Load: Transferred, Standby: Transferred, Erasure: NoData},
@@ -95,4 +110,17 @@ func FindObjectKind(name string) (_ Kind, isFound bool) {
 		}
 	}
 	return Kind{}, false
+}
+
+// ListFixedNames maps each name under the database's ID that has no variable part to its Envelope.
+func ListFixedNames(names storeio.Names) map[string]codec.Kind {
+	fixed := map[string]codec.Kind{}
+	for _, kind := range Kinds {
+		for pattern := range strings.SplitSeq(kind.Objects, "|") {
+			if name, isInDatabase := strings.CutPrefix(pattern, "DB/"); isInDatabase && !strings.Contains(name, ".*") {
+				fixed[names.GetDatabasePrefix()+name] = kind.Envelope
+			}
+		}
+	}
+	return fixed
 }

@@ -27,6 +27,14 @@ func TestEveryKindHasAllRules(t *testing.T) {
 	}
 }
 
+func TestEveryFixedNameHasEnvelope(t *testing.T) {
+	for name, envelope := range ListFixedNames(storeio.NewNames(storeio.DatabaseID{})) {
+		if envelope == 0 {
+			t.Errorf("the row of %q has no Envelope, which the verification needs", name)
+		}
+	}
+}
+
 func requireObjectKind(t *testing.T, source, name string) {
 	t.Helper()
 	if _, isFound := FindObjectKind(name); !isFound {

@@ -10,6 +10,7 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/format/codec"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/partition/bulk"
+	"github.com/nuvola-fleet/ledger/internal/partition/directory"
 	"github.com/nuvola-fleet/ledger/internal/registry"
 	"github.com/nuvola-fleet/ledger/internal/storeio"
 	"github.com/nuvola-fleet/ledger/objectstore"
@@ -60,6 +61,11 @@ func (p stagedPass) encodePass() []byte {
 }
 
 func getPassName(names storeio.Names) string { return names.GetStandbyPrefix() + "pass" }
+
+// ListRequiredObjects returns the names of those without which the standby with names cannot be read or promoted.
+func ListRequiredObjects(names storeio.Names) []string {
+	return []string{getPassName(names), directory.GetCheckpointObject(nil, names).Name}
+}
 
 func (r *Replica) decodePass(object objectstore.Object) error {
 	p := stagedPass{eTag: object.ETag}

@@ -284,6 +284,8 @@ func buildReport(t *testing.T, seed uint64) seedReport {
 		runSeed = RunTenantSeed
 	case baseDeletionSeed:
 		runSeed = RunDeletionSeed
+	case baseCopySeed:
+		runSeed = RunCopySeed
 	case baseLifecycleSeed:
 		runSeed = RunLifecycleSeed
 	}
