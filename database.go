@@ -32,8 +32,8 @@ func OpenDatabase(ctx context.Context, store objectstore.Store, options ...Optio
 }
 
 // Close refuses new calls, waits until ctx ends for running calls and background
-// work, and then stops every goroutine. Skipping it loses nothing: other
-// instances finish the background work.
+// work, and then stops every goroutine. It returns an error if it could not store a declared
+// retention policy. Skipping it loses no commit: other instances finish the background work.
 func (db *DB) Close(ctx context.Context) error { return db.getEngine().Close(ctx) }
 
 // Stats describes one instance.

@@ -24,6 +24,7 @@ type Retention struct {
 // DeclareRetention applies retention to the keys that have prefix, in the background, until Close. Declare it
 // in every instance: they share the work. The database stores the longest ages that were ever declared for
 // any of the keys, and those apply. A shorter declaration is logged, and takes effect only with ShortenRetention.
+// The ages are stored in the background. Close, and this instance's commits of the keys, wait for that.
 //
 // It returns ErrInvalidArgument if prefix is empty or overlaps an earlier one, or if the store reports no time.
 func (db *DB) DeclareRetention(prefix string, retention Retention) error {

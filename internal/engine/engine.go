@@ -42,6 +42,7 @@ type Engine struct {
 	// extensionStates has what package table caches per instance.
 	extensionStates    sync.Map
 	callObserver       atomic.Pointer[func()]
+	commitBarrier      atomic.Pointer[CommitBarrier]
 	unboundedCallCount atomic.Int64
 	// isClosing refuses application calls while the instance still serves its peers.
 	isClosing atomic.Bool

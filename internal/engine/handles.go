@@ -115,7 +115,10 @@ func (e *Engine) RunTransaction(ctx context.Context, idempotency *txn.Idempotenc
 		commit, err = e.runner.RunTransaction(ctx, idempotency, func(t *txn.Transaction) error {
 			tx := &Tx{Run{Source: t, Transaction: t}}
 			start(&tx.run)
-			return tx.run.finishRun(run(tx))
+			if err := tx.run.finishRun(run(tx)); err != nil {
+				return err
+			}
+			return e.waitForCommitBarrier(ctx, t, idempotency)
 		})
 		return err
 	})

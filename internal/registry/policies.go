@@ -72,16 +72,19 @@ func (s *state) getAges(scope Scope) (ages Ages) {
 	return ages
 }
 
-// ExtendPolicy stores ages for scope, as far as they are longer than the stored ones. It returns the ages that applied before.
-func (r Registry) ExtendPolicy(ctx context.Context, scope Scope, ages Ages) (previous Ages, err error) {
+// ExtendPolicies stores the ages of policies with one PUT, as far as they are longer than the stored ones. It returns the ages that applied before.
+func (r Registry) ExtendPolicies(ctx context.Context, policies ...Policy) (previous []Ages, err error) {
+	previous = make([]Ages, len(policies))
 	err = r.updateState(ctx, func(s *state) error {
-		s.inheritProtections(scope.Keys)
-		previous = s.getAges(scope)
-		index := slices.IndexFunc(s.policies, func(stored Policy) bool { return stored.Scope == scope })
-		if index < 0 {
-			index, s.policies = len(s.policies), append(s.policies, Policy{Scope: scope})
+		for position, next := range policies {
+			s.inheritProtections(next.Keys)
+			previous[position] = s.getAges(next.Scope)
+			index := slices.IndexFunc(s.policies, func(stored Policy) bool { return stored.Scope == next.Scope })
+			if index < 0 {
+				index, s.policies = len(s.policies), append(s.policies, Policy{Scope: next.Scope})
+			}
+			s.policies[index].Ages = s.policies[index].ExtendAges(next.Ages)
 		}
-		s.policies[index].Ages = s.policies[index].ExtendAges(ages)
 		return nil
 	})
 	return previous, err

@@ -4,6 +4,7 @@ package background
 
 import (
 	"context"
+	"errors"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -26,6 +27,9 @@ type Group struct {
 	closeDrained func()
 	// goroutinesEnded is signalled when goroutineCount reaches 0 after cancel.
 	goroutinesEnded sync.Cond
+
+	// closeErr is the first argument of RecordCloseError.
+	closeErr atomic.Pointer[error]
 
 	// jobs is unbuffered. idleWorkerCount goroutines are receiving from it, or are about to.
 	jobs            chan func()
@@ -131,6 +135,9 @@ func (g *Group) EndTask() {
 	}
 }
 
+// RecordCloseError makes Close return err. A task calls it if it ends without work that no other instance can do.
+func (g *Group) RecordCloseError(err error) { g.closeErr.CompareAndSwap(nil, &err) }
+
 // Close waits for the tasks until ctx ends, then cancels every goroutine and
 // waits for it. It returns the error of ctx if tasks were cut short.
 func (g *Group) Close(ctx context.Context) (err error) {
@@ -147,6 +154,9 @@ func (g *Group) Close(ctx context.Context) (err error) {
 	defer g.goroutinesEnded.L.Unlock()
 	for g.goroutineCount.Load() > 0 {
 		g.goroutinesEnded.Wait()
+	}
+	if recorded := g.closeErr.Load(); recorded != nil {
+		return errors.Join(err, *recorded)
 	}
 	return err
 }

@@ -28,7 +28,9 @@ func (s *Step) removeItems(ctx context.Context, editor *tree.Editor, piece *head
 		if current.key == retainedKey {
 			continue
 		}
-		if len(s.ReleasedValues) == maxReleasedValueCount {
+		// A trim removes a deletion in the step that removes its value. Any other deletion stays until it has the age of a value.
+		endsValue := current.IsTombstone() && index > 0 && items[index-1].key == current.key && items[index-1].isVersion && !items[index-1].IsTombstone()
+		if len(s.ReleasedValues) == maxReleasedValueCount && !endsValue {
 			s.Result.Cursor = current.historyKey
 			break
 		}
@@ -41,7 +43,9 @@ func (s *Step) removeItems(ctx context.Context, editor *tree.Editor, piece *head
 		}
 		successor, isKnown := s.findSuccessor(items, index)
 		switch {
-		case !isKnown:
+		case !isKnown && (!endsValue || streams.GetPosition(current.key) != "" || current.Flags&legacyFlags != 0):
+		case current.IsTombstone() && !endsValue && s.isRecentDeletion(current):
+			retainKey(current.key)
 		case !current.IsTombstone() && (successor == nil || current.Timestamp > s.purge.MaxTimestamp), s.startsStream(items[index:]):
 			// Without its tombstone, a retained value would become current again.
 			retainKey(current.key)
@@ -73,6 +77,11 @@ func rewriteTrees(ctx context.Context, editor *tree.Editor, piece *head.Piece, r
 		*roots[index], err = editor.RewriteEntries(ctx, *roots[index], &rewrites[index])
 		return err
 	})
+}
+
+// isRecentDeletion reports whether the step is a trim, and an application has written tombstone after its cutoff for versions.
+func (s *Step) isRecentDeletion(tombstone *item) bool {
+	return s.purge.Removal == head.RemovalTrimmed && tombstone.Timestamp > s.purge.MaxTimestamp && tombstone.Flags&head.FlagExpired == 0
 }
 
 func (s *Step) removeCommitRecord(record *item, rewrite *tree.Rewrite) {

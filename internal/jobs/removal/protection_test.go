@@ -72,7 +72,7 @@ func TestReadersFinishNoEarlierTrim(t *testing.T) {
 		time.Sleep(time.Minute)
 		d.expectRefusal(ledger.ErrHistoryUnavailable, "unfinished retention pass")(d.restoreParent("acme", first, table.RestoreOptions{}))
 		d.requireError(getError(admin.ExportRecords(t.Context(), d.db, io.Discard, admin.ExportOptions{AsOf: first.Timestamp})), nil)
-		d.requireError(getError(policies.ExtendPolicy(t.Context(), trim.Scope, registry.Ages{ValueAge: time.Hour, VersionAge: time.Hour, EndAge: time.Hour})), nil)
+		d.requireError(getError(policies.ExtendPolicies(t.Context(), registry.Policy{Scope: trim.Scope, Ages: registry.Ages{ValueAge: time.Hour, VersionAge: time.Hour, EndAge: time.Hour}})), nil)
 		d.expectReport(1, 0, 0)(d.restoreParent("acme", first, table.RestoreOptions{}))
 	})
 }

@@ -15,6 +15,7 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/engine"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
+	"github.com/nuvola-fleet/ledger/internal/jobs"
 	"github.com/nuvola-fleet/ledger/internal/policy"
 	"github.com/nuvola-fleet/ledger/internal/registry"
 )
@@ -63,6 +64,12 @@ func (p *Policy) getIdentity() string {
 type declarations struct {
 	mutex    sync.Mutex
 	policies []*Policy
+	// storedCount is the length of the prefix of policies that is stored.
+	storedCount int
+	// attemptEnded is closed when the current attempt to store the others ends. It is nil while no task stores policies.
+	attemptEnded chan struct{}
+	// isRegistryUnusable means that the last attempt has failed before its timeout.
+	isRegistryUnusable bool
 	// applyCallCount counts the running calls of ApplyPolicies.
 	applyCallCount atomic.Int64
 	// admittedAt is when admitBackgroundPass last returned true.
@@ -89,11 +96,7 @@ func (r Remover) DeclarePolicy(policy *Policy) error {
 		return fmt.Errorf("%w: a retention is already declared for some of the keys", failure.ErrInvalidArgument)
 	}
 	declared.policies = append(declared.policies, policy)
-	// Close waits for the first attempt, so that a short-lived instance stores its policies too.
-	r.partitions.Tasks.StartTask(r.partitions.Settings.OperationTimeout, func(ctx context.Context) {
-		isStored := r.storePolicy(ctx, policy) == nil
-		r.partitions.Tasks.StartGoroutine(func(ctx context.Context) { r.schedulePasses(ctx, policy, isStored) })
-	})
+	r.startStorage(declared)
 	return nil
 }
 
@@ -102,21 +105,6 @@ func (r Remover) listPolicies() []*Policy {
 	declared.mutex.Lock()
 	defer declared.mutex.Unlock()
 	return declared.policies
-}
-
-// storePolicy stores the ages of policy that are longer than the stored ones, and logs any difference.
-func (r Remover) storePolicy(ctx context.Context, policy *Policy) error {
-	declared := policy.getAges()
-	previous, err := r.registry.ExtendPolicy(ctx, policy.getScope(), declared)
-	switch logger := r.partitions.Settings.Logger; {
-	case err != nil || previous == declared:
-	case declared.ExtendAges(previous) == declared:
-		logger.InfoContext(ctx, "ledger: stored a retention policy", "policy", policy.Name, "previous", previous.String(), "stored", declared.String())
-	default:
-		logger.WarnContext(ctx, "ledger: the declared retention is shorter than the stored one, which applies until ShortenRetention is called",
-			"policy", policy.Name, "declared", declared.String(), "stored", previous.String())
-	}
-	return err
 }
 
 // ShortenPolicies replaces the stored ages of each declared policy with the declared ones.
@@ -169,6 +157,14 @@ func (r Remover) ApplyPolicy(ctx context.Context, policy *Policy) error {
 	if err != nil {
 		return err
 	}
+	ages, err := r.readAges(ctx, policy)
+	if err != nil {
+		return err
+	}
+	// A commit with a slow clock then either gets a timestamp above every cutoff, or has stored its report before the next step.
+	if err := r.advanceClocks(ctx, policy, now.Add(-min(ages.ValueAge, ages.VersionAge, ages.EndAge))); err != nil {
+		return err
+	}
 	var clocks clock.Reports
 	err = r.runStep(ctx, func(ctx context.Context) (err error) {
 		clocks, err = r.partitions.Store.LoadClockReports(ctx, r.partitions.Directory.Names)
@@ -177,19 +173,55 @@ func (r Remover) ApplyPolicy(ctx context.Context, policy *Policy) error {
 	if err != nil {
 		return err
 	}
-	return r.ApplyPolicyAt(ctx, policy, func(age time.Duration) time.Time { return clocks.AdjustCutoff(now.Add(-age)) })
+	return r.applyAges(ctx, policy, ages, func(age time.Duration) time.Time { return clocks.AdjustCutoff(now.Add(-age)) })
 }
 
 // ApplyPolicyAt is ApplyPolicy for which getCutoffTime returns the time up to which all commits are known to have an age.
 func (r Remover) ApplyPolicyAt(ctx context.Context, policy *Policy, getCutoffTime func(age time.Duration) time.Time) error {
-	var ages registry.Ages
-	err := r.runStep(ctx, func(ctx context.Context) (err error) {
-		ages, err = r.registry.ReadAges(ctx, policy.getScope(), policy.getAges())
-		return err
-	})
+	ages, err := r.readAges(ctx, policy)
 	if err != nil {
 		return err
 	}
+	return r.applyAges(ctx, policy, ages, getCutoffTime)
+}
+
+func (r Remover) readAges(ctx context.Context, policy *Policy) (ages registry.Ages, err error) {
+	err = r.runStep(ctx, func(ctx context.Context) (err error) {
+		ages, err = r.registry.ReadAges(ctx, policy.getScope(), policy.getAges())
+		return err
+	})
+	return ages, err
+}
+
+// requireWritable returns ErrReadOnly in a standby, which gets the trims of its primary, and in a read-only database.
+func (r Remover) requireWritable(ctx context.Context, policy *Policy) error {
+	if err := r.partitions.Directory.RefuseStandby(); err != nil {
+		return err
+	}
+	return r.runStep(ctx, func(ctx context.Context) error {
+		view, err := r.partitions.LoadHead(ctx, policy.Keys.Start, r.partitions.RequireFresh())
+		if err == nil && view.IsReadOnly() {
+			return failure.ErrReadOnly
+		}
+		return err
+	})
+}
+
+// advanceClocks keeps the later commits of the keys of policy, and of its dependent ranges, above cutoff.
+func (r Remover) advanceClocks(ctx context.Context, policy *Policy, cutoff time.Time) (err error) {
+	if err := r.requireWritable(ctx, policy); err != nil {
+		return err
+	}
+	var ranges []keyrange.Range
+	if policy.ListDependentRanges != nil {
+		if ranges, err = policy.ListDependentRanges(ctx); err != nil {
+			return err
+		}
+	}
+	return jobs.AdvanceClocks(ctx, r.engine, keyrange.NewSet(append(ranges, policy.Keys)...), uint64(max(cutoff.UnixMicro(), 0)))
+}
+
+func (r Remover) applyAges(ctx context.Context, policy *Policy, ages registry.Ages, getCutoffTime func(age time.Duration) time.Time) (err error) {
 	getCutoff := func(age time.Duration) uint64 { return uint64(max(getCutoffTime(age).UnixMicro(), 0)) }
 	if ages.ValueAge != registry.UnlimitedAge {
 		err = r.expireValues(ctx, policy, getCutoff(ages.ValueAge))
@@ -202,7 +234,7 @@ func (r Remover) ApplyPolicyAt(ctx context.Context, policy *Policy, getCutoffTim
 
 // runTrim removes the part of requested that no reader protects.
 func (r Remover) runTrim(ctx context.Context, policy *Policy, requested registry.Trim) error {
-	if err := r.partitions.Directory.RefuseStandby(); err != nil { // It gets the trims of its primary.
+	if err := r.requireWritable(ctx, policy); err != nil { // An unfinished trim would refuse the restores of tenants.
 		return err
 	}
 	var trim registry.Trim

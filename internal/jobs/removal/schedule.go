@@ -59,24 +59,16 @@ func (s *schedule) postponePass(ctx context.Context, delay time.Duration) (bool,
 }
 
 // schedulePasses runs the passes of policy that no other instance does, until ctx ends.
-func (r Remover) schedulePasses(ctx context.Context, retention *Policy, isStored bool) {
+func (r Remover) schedulePasses(ctx context.Context, retention *Policy) {
 	s := &schedule{store: r.partitions.Store, name: r.partitions.Directory.Names.GetScheduleName(head.GetID(retention.getIdentity()))}
 	declaredAt := s.store.Settings.GetWallTime().UnixMicro()
 	defer r.partitions.Telemetry.ObserveGauge(telemetry.RetentionPassAge, retention.Name, func() float64 {
 		return s.store.Settings.GetWallTime().Sub(time.UnixMicro(cmp.Or(s.passStartMicros.Load(), declaredAt))).Seconds()
 	})()
 	for !r.partitions.Tasks.IsDraining() {
-		if !isStored {
-			err := r.runStep(ctx, func(ctx context.Context) error { return r.storePolicy(ctx, retention) })
-			r.partitions.Telemetry.ReportFailure(ctx, "store retention", err)
-			isStored = err == nil
-		}
 		delay, err := r.runDuePass(ctx, retention, s)
 		if err != nil && !r.partitions.Tasks.IsDraining() {
 			r.partitions.Telemetry.ReportFailure(ctx, "apply retention", err)
-		}
-		if !isStored {
-			delay = 0
 		}
 		if background.SleepFor(ctx, delay+s.store.Settings.AddJitter(min(retention.getPassInterval()/4, policy.RetentionLeaseDuration))) != nil {
 			return
