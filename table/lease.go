@@ -1,6 +1,7 @@
 package table
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"time"
@@ -28,7 +29,7 @@ type Lease[K any] struct {
 	Token ledger.Timestamp
 	// Holder describes the holder to other processes. It has no effect on ownership.
 	Holder string
-	// Duration is the time for which each renewal extends the lease. From ExpiresAt on, another holder may acquire Key.
+	// Duration is the time for which each renewal extends the lease. No other holder acquires Key before ExpiresAt.
 	Duration  time.Duration
 	ExpiresAt time.Time
 }
@@ -49,9 +50,12 @@ type leaseKey[K any] struct {
 }
 
 type leaseRecord struct {
-	Holder    string        `json:"holder,omitempty"`
-	Duration  time.Duration `json:"duration_ns,omitempty"`
-	ExpiresAt time.Time     `json:"expires_at,omitzero"`
+	Holder   string        `json:"holder,omitempty"`
+	Duration time.Duration `json:"duration_ns,omitempty"`
+	// The clocks of the holder and the store bound the end of Duration from both sides. A contender waits
+	// for ExpiresAt, the upper bound, unless it measures Duration itself. The application gets the lower bound.
+	ExpiresAt    time.Time `json:"expires_at,omitzero"`
+	MinExpiresAt time.Time `json:"min_expires_at,omitzero"`
 }
 
 // NewLeaseTable declares a table of leases. It shares its name space with other tables. K is any type that package tuple supports.
@@ -66,6 +70,7 @@ func (l *LeaseTable[K]) GetName() string { return l.records.GetName() }
 type leaseState[K any] struct {
 	Lease[K]
 	renewalTimestamp ledger.Timestamp
+	maxExpiresAt     time.Time
 }
 
 func (l *LeaseTable[K]) readState(reader ledger.Reader, key K) (leaseState[K], error) {
@@ -74,7 +79,8 @@ func (l *LeaseTable[K]) readState(reader ledger.Reader, key K) (leaseState[K], e
 		return leaseState[K]{}, err
 	}
 	acquisition, renewal := records[0], records[1]
-	return leaseState[K]{Lease[K]{key, acquisition.Timestamp, acquisition.Value.Holder, acquisition.Value.Duration, renewal.Value.ExpiresAt}, renewal.Timestamp}, nil
+	lease := Lease[K]{key, acquisition.Timestamp, acquisition.Value.Holder, acquisition.Value.Duration, cmp.Or(renewal.Value.MinExpiresAt, renewal.Value.ExpiresAt)}
+	return leaseState[K]{lease, renewal.Timestamp, renewal.Value.ExpiresAt}, nil
 }
 
 // GetLease returns the lease of key, or ledger.ErrNotFound. An expired lease stays until it is released or replaced.
@@ -110,13 +116,15 @@ type leaseAcquisition[K any] struct {
 	// previous is the last lease that an attempt has read. It was first read, with that renewal, at observedAt.
 	previous   leaseState[K]
 	observedAt time.Time
+	// unknownToken is that of an attempt of RunWithLease whose outcome is unknown, or "".
+	unknownToken string
 }
 
 // getRemainingTime returns the time until a.previous has expired by the clocks of both the instance and the store, or has had no
 // renewal for its duration by the monotonic clock. One wrong wall clock therefore neither shortens a lease nor delays a waiting instance.
 func (a *leaseAcquisition[K]) getRemainingTime() time.Duration {
 	now, _ := engine.UnwrapHandle(a.db).GetResolver().Store.GetConfirmedTime()
-	return min(a.previous.ExpiresAt.Sub(now), a.previous.Duration-time.Since(a.observedAt))
+	return min(a.previous.maxExpiresAt.Sub(now), a.previous.Duration-time.Since(a.observedAt))
 }
 
 func (a *leaseAcquisition[K]) runAttempt(ctx context.Context) error {
@@ -132,7 +140,7 @@ func (a *leaseAcquisition[K]) runAttempt(ctx context.Context) error {
 			a.previous, a.observedAt = current, time.Now()
 		}
 		if current.Token != 0 && a.getRemainingTime() > 0 {
-			return fmt.Errorf("%w: %q has %s until %s", ErrLeaseHeld, current.Holder, a.table.describeLease(current.Key), current.ExpiresAt.Format(time.RFC3339))
+			return fmt.Errorf("%w: %q has %s until %s", ErrLeaseHeld, current.Holder, a.table.describeLease(current.Key), current.maxExpiresAt.Format(time.RFC3339))
 		}
 		a.startedAt = time.Now()
 		a.table.records.ReplaceRecord(tx, leaseKey[K]{a.lease.Key, false}, leaseRecord{Holder: a.lease.Holder, Duration: a.lease.Duration})
@@ -151,8 +159,10 @@ func checkLeaseDuration(duration time.Duration) error {
 }
 
 func (l *LeaseTable[K]) writeRenewal(tx *ledger.Tx, db *ledger.DB, lease Lease[K]) (expiresAt time.Time) {
-	expiresAt = ComputeExpiryTime(db, lease.Duration)
-	l.records.ReplaceRecord(tx, leaseKey[K]{lease.Key, true}, leaseRecord{ExpiresAt: expiresAt})
+	settings := engine.UnwrapHandle(db).GetResolver().Settings
+	nowMicros := min(settings.GetWallTime().UnixMicro(), int64(settings.GetWallMicros()))
+	expiresAt = time.UnixMicro(nowMicros).Add(lease.Duration).UTC()
+	l.records.ReplaceRecord(tx, leaseKey[K]{lease.Key, true}, leaseRecord{ExpiresAt: ComputeExpiryTime(db, lease.Duration), MinExpiresAt: expiresAt})
 	return expiresAt
 }
 

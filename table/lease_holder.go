@@ -25,6 +25,11 @@ const (
 // also matches ErrLeaseLost. A paused process notices that too late, so the transactions of run must call CheckLease.
 func (l *LeaseTable[K]) RunWithLease(ctx context.Context, db *ledger.DB, key K, holder string, duration time.Duration, run func(context.Context, Lease[K]) error) error {
 	a := &leaseAcquisition[K]{table: l, db: db, lease: Lease[K]{Key: key, Holder: holder, Duration: duration}}
+	defer func() {
+		releaseContext, cancel := context.WithTimeout(context.WithoutCancel(ctx), min(duration, maxReleaseTime))
+		defer cancel()
+		_ = a.releaseLease(releaseContext) // Otherwise the lease expires.
+	}()
 	if err := a.waitUntilAcquired(ctx); err != nil {
 		return err
 	}
@@ -36,9 +41,6 @@ func (l *LeaseTable[K]) RunWithLease(ctx context.Context, db *ledger.DB, key K, 
 	defer func() {
 		stopRenewals()
 		renewals.Wait()
-		releaseContext, cancel := context.WithTimeout(context.WithoutCancel(ctx), min(duration, maxReleaseTime))
-		defer cancel()
-		_, _ = db.RunTransaction(releaseContext, func(tx *ledger.Tx) error { return l.ReleaseLease(tx, a.lease) }) // Otherwise the lease expires.
 	}()
 	err := run(runContext, a.lease)
 	if cause := context.Cause(runContext); err != nil && errors.Is(cause, ErrLeaseLost) && !errors.Is(err, ErrLeaseLost) {
@@ -54,9 +56,36 @@ func isTemporaryError(err error) bool {
 	return errors.Is(err, ledger.ErrRetryable) || errors.Is(err, ledger.ErrUnknownOutcome)
 }
 
+// releaseLease releases the lease that the last attempt has acquired, if any. It makes an unknown outcome of that attempt final.
+func (a *leaseAcquisition[K]) releaseLease(ctx context.Context) error {
+	if a.unknownToken != "" {
+		commit, _, err := a.db.ResolveToken(ctx, a.unknownToken)
+		if unknown, isUnknown := errors.AsType[*ledger.UnknownOutcomeError](err); isUnknown {
+			return unknown.Err
+		}
+		a.unknownToken, a.lease.Token = "", commit.Timestamp // If the token cannot be resolved, the lease expires.
+	}
+	if a.lease.Token == 0 {
+		return nil
+	}
+	_, err := a.db.RunTransaction(ctx, func(tx *ledger.Tx) error { return a.table.ReleaseLease(tx, a.lease) })
+	if err != nil && !errors.Is(err, ErrLeaseLost) {
+		return err
+	}
+	a.lease.Token = 0
+	return nil
+}
+
 func (a *leaseAcquisition[K]) waitUntilAcquired(ctx context.Context) error {
 	for {
-		err := a.runAttempt(ctx)
+		// The lease of an attempt with an unknown outcome has had no renewals, so the next attempt replaces it.
+		err := a.releaseLease(ctx)
+		if err == nil {
+			err = a.runAttempt(ctx)
+			if unknown, isUnknown := errors.AsType[*ledger.UnknownOutcomeError](err); isUnknown {
+				a.unknownToken = unknown.Token
+			}
+		}
 		if errors.Is(err, ErrLeaseHeld) {
 			if err = a.waitUntilAvailable(ctx); err == nil {
 				continue
