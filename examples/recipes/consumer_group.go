@@ -3,6 +3,7 @@ package recipes
 import (
 	"context"
 	"fmt"
+	"log/slog"
 
 	"github.com/nuvola-fleet/ledger"
 	"github.com/nuvola-fleet/ledger/table"
@@ -44,11 +45,16 @@ func RunConsumer(ctx context.Context, db *ledger.DB, part int, holder string, ap
 		if err != nil {
 			return err
 		}
-		for batch, err := range Events.FollowChanges(ctx, db, table.Query{}, ledger.FeedOptions{Cursor: saved.Value, Name: "events"}) {
+		for batch, err := range Events.FollowChanges(ctx, db, table.Query{}, ledger.FeedOptions{Cursor: saved.Value, Name: "events", AcceptsRemovals: true}) {
+			if len(batch.Gaps) > 0 {
+				slog.WarnContext(ctx, "events may have been removed before they were applied", "part", part)
+			}
 			if err == nil {
 				err = commit(func(tx *ledger.Tx) error {
 					for _, change := range batch.Changes {
-						applyEvent(tx, change)
+						if change.Exists { // The deletion, expiry or erasure of an event is a change too.
+							applyEvent(tx, change)
+						}
 					}
 					Cursors.PutRecord(tx, part, batch.Cursor)
 					return nil

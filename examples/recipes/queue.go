@@ -36,8 +36,12 @@ func RunQueueShard(ctx context.Context, db *ledger.DB, shard int, holder string,
 			})
 			for index := 0; index < len(jobs) && err == nil; index++ {
 				err = commit(func(tx *ledger.Tx) error {
-					Jobs.DeleteRecord(tx, jobs[index].Key)
-					return handleJob(tx, jobs[index].Value)
+					current, err := Jobs.GetRecords(tx, jobs[index].Key) // The job may have been deleted or edited since its listing.
+					if err != nil || !current[0].Exists {
+						return err
+					}
+					Jobs.DeleteRecord(tx, current[0].Key)
+					return handleJob(tx, current[0].Value)
 				})
 			}
 		}
