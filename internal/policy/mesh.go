@@ -30,10 +30,12 @@ func (t RosterPollTimeout) GetDuration(roundTrip time.Duration) time.Duration {
 }
 
 // A member proves every ProofInterval that it can still write the store, which costs one PUT and two GETs.
-// It becomes a suspect after ProofAttemptCount failures in a row.
+// It becomes a suspect after ProofAttemptCount failures in a row. While all the members that one member has just checked
+// fail, it checks ProofBatchGrowth times as many of the next ones at once.
 const (
 	ProofInterval     = time.Minute
 	ProofAttemptCount = 2
+	ProofBatchGrowth  = 16
 )
 
 // A caller's fallback to the store.

@@ -1,11 +1,13 @@
 package mesh
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
 	"log/slog"
 	"math/rand/v2"
+	"path"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -40,6 +42,8 @@ type testFleet struct {
 	getCount, putCount atomic.Int64
 	// assignmentGetCount is the part of getCount that reads the stored assignment.
 	assignmentGetCount atomic.Int64
+	// proofPutCount is the part of putCount that stores proofs. A probe of the store uses the same names, without a nonce.
+	proofPutCount atomic.Int64
 }
 
 type testInstance struct {
@@ -173,6 +177,9 @@ func (i *testInstance) GetObject(ctx context.Context, name string, etag objectst
 
 func (i *testInstance) PutObject(ctx context.Context, name string, body []byte, etag objectstore.ETag) (objectstore.ETag, error) {
 	return sendDelayed(ctx, i, &i.fleet.putCount, func() (objectstore.ETag, error) {
+		if path.Dir(name) == path.Dir(i.names.GetProofName(0)) && !bytes.Equal(body, encodeProof(0, "")) {
+			i.fleet.proofPutCount.Add(1)
+		}
 		if i.isReadOnly.Load() {
 			return objectstore.NoETag, objectstore.ErrRejected
 		}

@@ -5,6 +5,8 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
+	"slices"
+	"sync"
 	"time"
 
 	"github.com/nuvola-fleet/ledger/internal/base/background"
@@ -28,52 +30,91 @@ func (m *membership) verifySuccessors(ctx context.Context) {
 	var verifiedID MemberID
 	var verifiedAt time.Time
 	for delay := policy.RosterCheckInterval; background.SleepFor(ctx, m.Settings.AddJitter(delay)) == nil && !m.Tasks.IsDraining(); {
-		current := m.view.Load()
-		index, isFound := m.findSuccessor(current)
-		if !isFound || !m.isMember() || current.ids[index] == verifiedID && time.Since(verifiedAt) < policy.ProofInterval {
+		successors := m.listSuccessors(1)
+		if len(successors) == 0 || !m.isMember() || successors[0].ID == verifiedID && time.Since(verifiedAt) < policy.ProofInterval {
 			continue
 		}
 		startedAt := time.Now()
-		if err := m.verifyMember(ctx, current.ids[index], uint64(index)); err != nil {
+		if id, err := m.findProvenSuccessor(ctx, successors); err != nil {
 			delay = min(2*delay, policy.RosterPollInterval)
 		} else {
-			verifiedID, verifiedAt, delay = current.ids[index], startedAt, policy.RosterCheckInterval
+			verifiedID, verifiedAt, delay = id, startedAt, policy.RosterCheckInterval
 		}
 	}
 }
 
-// findSuccessor returns the next member that is not a suspect already.
-func (m *membership) findSuccessor(current *view) (index int, isFound bool) {
-	selfIndex, hasJoined := current.findMember(m.self.ID)
-	for offset := 1; hasJoined && offset < len(current.ids); offset++ {
-		if index = (selfIndex + offset) % len(current.ids); current.members[index].SuspectedVersion == 0 {
-			return index, true
-		}
-	}
-	return 0, false
-}
-
-// verifyMember returns nil once the member has given a proof, or has been marked as a suspect.
-func (m *membership) verifyMember(ctx context.Context, id MemberID, slot uint64) (err error) {
-	for range policy.ProofAttemptCount {
-		if m.table.isUnreachable(id) {
-			return ErrUnavailable // evictMembers marks it, with a backoff.
-		}
-		if err = m.requestProof(ctx, id, slot); err == nil {
-			return nil
-		}
-	}
+// listSuccessors returns up to maxCount of the next members, except the suspects and the unreachable ones, which evictMembers marks.
+func (m *membership) listSuccessors(maxCount int) (successors []Member) {
 	current := m.view.Load()
-	index, isFound := current.findMember(id)
-	if !isFound || m.table.isUnreachable(id) {
-		return err
+	selfIndex, hasJoined := current.findMember(m.self.ID)
+	for offset := 1; hasJoined && offset < len(current.members) && len(successors) < maxCount; offset++ {
+		if member := current.members[(selfIndex+offset)%len(current.members)]; member.SuspectedVersion == 0 && !m.table.isUnreachable(member.ID) {
+			successors = append(successors, member)
+		}
 	}
-	isOwn, changeErr := m.roster.changeRoster(ctx, current, func(next *roster) { next.members[index].SuspectedVersion = next.version })
-	if !isOwn {
-		return errors.Join(err, changeErr)
+	return successors
+}
+
+// findProvenSuccessor marks the successors as suspects, up to the first that gives a proof, which checks the later ones.
+// It returns that one, or 0. A batch follows only a stored suspicion, so an instance without the store sends no more calls than usual.
+func (m *membership) findProvenSuccessor(ctx context.Context, batch []Member) (MemberID, error) {
+	for ; len(batch) > 0; batch = m.listSuccessors(len(batch) * policy.ProofBatchGrowth) {
+		failures := make([]error, len(batch))
+		var group sync.WaitGroup
+		for index, member := range batch {
+			group.Go(func() { failures[index] = m.verifyMember(ctx, member.ID) })
+		}
+		group.Wait()
+		provenIndex := slices.Index(append(failures, nil), nil)
+		if err := m.suspectMembers(ctx, batch[:provenIndex], failures[0]); err != nil {
+			return 0, err
+		}
+		if provenIndex < len(batch) {
+			return batch[provenIndex].ID, nil
+		}
 	}
-	m.Settings.Logger.Warn("ledger: a peer has not proved that it can write the store", "address", current.members[index].Address, "error", err)
-	return nil
+	return 0, nil
+}
+
+// verifyMember returns nil once the member has given a proof.
+func (m *membership) verifyMember(ctx context.Context, id MemberID) (err error) {
+	for range policy.ProofAttemptCount {
+		index, isFound := m.view.Load().findMember(id)
+		if !isFound || m.table.isUnreachable(id) {
+			return ErrUnavailable
+		}
+		if err = m.requestProof(ctx, id, uint64(index)); err == nil {
+			break
+		}
+	}
+	return err
+}
+
+// suspectMembers marks those of failed that are reachable. It returns cause, the failure of the first, if there is none to mark.
+func (m *membership) suspectMembers(ctx context.Context, failed []Member, cause error) error {
+	for {
+		current := m.view.Load()
+		var indexes []int
+		for _, member := range failed {
+			if index, isFound := current.findMember(member.ID); isFound && current.members[index].SuspectedVersion == 0 && !m.table.isUnreachable(member.ID) {
+				indexes = append(indexes, index)
+			}
+		}
+		if len(indexes) == 0 {
+			return cause
+		}
+		isOwn, err := m.roster.changeRoster(ctx, current, func(next *roster) {
+			for _, index := range indexes {
+				next.members[index].SuspectedVersion = next.version
+			}
+		})
+		if isOwn {
+			m.Settings.Logger.Warn("ledger: a peer has not proved that it can write the store", "address", failed[0].Address, "count", len(indexes), "error", cause)
+		}
+		if isOwn || err != nil {
+			return err
+		}
+	}
 }
 
 func (m *membership) requestProof(ctx context.Context, id MemberID, slot uint64) error {
