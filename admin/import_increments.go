@@ -17,6 +17,7 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/format/tree"
 	"github.com/nuvola-fleet/ledger/internal/jobs/removal"
 	"github.com/nuvola-fleet/ledger/internal/partition/bulk"
+	"github.com/nuvola-fleet/ledger/internal/transfer"
 )
 
 // exportChain is an input and the increments that apply to it.
@@ -73,13 +74,20 @@ func (c *exportChain) checkIncrement(ctx context.Context, name string, input sec
 
 // checkIncrements returns the increment in input, and those with which it continues.
 func (c *exportChain) checkIncrements(ctx context.Context, name string, input section) (increments []*increment, err error) {
+	var budget transfer.MemoryBudget
 	for {
 		next, err := c.checkIncrement(ctx, name, input)
+		if err == nil {
+			err = budget.ReserveMemory(next.bounds.budget.GetUsedSize())
+		}
 		if err != nil {
 			return nil, err
 		}
 		if increments = append(increments, next); !next.bounds.continues {
 			return increments, nil
+		}
+		if len(increments) == maxPassCount {
+			return nil, fmt.Errorf("%s: %w: the export continues more than %d times", name, ledger.ErrTooLarge, maxPassCount)
 		}
 		input.skippedLineCount += next.bounds.lineCount
 	}

@@ -39,6 +39,7 @@ type historyBounds struct {
 	// continues means that an increment must follow. lineCount counts the lines that are not blank.
 	continues bool
 	lineCount int64
+	budget    transfer.MemoryBudget
 }
 
 // section is a part of an input. It ends with the input, or with an export that continues.
@@ -74,6 +75,9 @@ func (s section) readRecords(wallTime uint64, isIncrement bool, visit func(tree.
 	p.bounds.continues, p.bounds.lineCount = p.reader.Continues, p.reader.LineCount
 	// Only a header declares that no version is missing. A listing, for example, has none.
 	p.addFloor(head.HistoryFloor{Timestamp: p.maxPlainTimestamp})
+	if err := checkOverlaps(p.floors); err != nil {
+		return historyBounds{}, err
+	}
 	p.bounds.floors = p.bounds.floors.AddFloors(p.floors...)
 	return p.bounds, nil
 }
@@ -109,8 +113,9 @@ func (p *inputParser) parseLine(line *exportLine) error {
 		}
 		return p.parseRecord(record, flagDeletesNothing)
 	case line.Replaced != nil:
-		p.bounds.replaced = append(p.bounds.replaced, decodeFloor(line.Replaced))
-		return nil
+		replaced, err := p.admitFloor(line.Replaced)
+		p.bounds.replaced = append(p.bounds.replaced, replaced)
+		return err
 	case line.ErasedKey != nil:
 		return p.parseErasedKey(line.ErasedKey)
 	case line.RequiresNewerRelease:
@@ -124,10 +129,13 @@ func (p *inputParser) parseErasedKey(line *exportErasedKey) error {
 		return fmt.Errorf("%w: the digest of an erased key has %d bytes, expected %d", ledger.ErrInvalidArgument, len(line.Digest), expectedSize)
 	}
 	p.bounds.erasedKeys = append(p.bounds.erasedKeys, *line)
-	return nil
+	return p.bounds.budget.ReserveMemory(erasedKeyMemorySize)
 }
 
 func (p *inputParser) parseHeader(header *exportHeader, encodedLineage []byte) (err error) {
+	if err := cmp.Or(p.admitEnvelope(encodedLineage), p.bounds.budget.ReserveMemory(floorMemorySize+8*len(header.Predecessors)+len(header.Prefix))); err != nil {
+		return err
+	}
 	switch p.bounds.lineage, err = directory.DecodeLineage(encodedLineage); {
 	case err != nil:
 		return fmt.Errorf("%w: value_base64 beside ledger_export is not a list of ancestors: %s", ledger.ErrInvalidArgument, err.Error())
@@ -146,6 +154,9 @@ func (p *inputParser) parseState(text *string) error {
 	}
 	encoded, err := base64.StdEncoding.DecodeString(*text)
 	if err == nil {
+		if err := p.admitEnvelope(encoded); err != nil {
+			return err
+		}
 		p.bounds.state, err = inherit.DecodeState(encoded)
 	}
 	if err != nil {
@@ -163,7 +174,10 @@ func checkExportTimestamp(timestamp uint64) error {
 }
 
 func (p *inputParser) parseFloor(line *exportLine) error {
-	floor := decodeFloor(line.Floor)
+	floor, err := p.admitFloor(line.Floor)
+	if err != nil {
+		return err
+	}
 	if floor.Keys.IsEmpty() || floor.Timestamp > p.header.Timestamp {
 		return fmt.Errorf("%w: the history floor has no keys, or is above the export's timestamp %d", ledger.ErrInvalidArgument, p.header.Timestamp)
 	}

@@ -18,6 +18,9 @@ import (
 // segmentSize is the bytes of a stream after which a new object begins.
 const segmentSize = 8 << 20
 
+// maxSegmentSize bounds the memory of a reader. A segment exceeds segmentSize by less than one line of an export.
+const maxSegmentSize = 8 * segmentSize
+
 // Stream names a stream of bytes that is stored as a sequence of gzip objects.
 type Stream struct {
 	Prefix       string `json:"prefix"`
@@ -105,7 +108,10 @@ func (r *streamReader) loadSegment(name string) error {
 		r.segment.Reset()
 		content, err := gzip.NewReader(bytes.NewReader(object.Body))
 		if err == nil {
-			_, err = r.segment.ReadFrom(content)
+			_, err = r.segment.ReadFrom(io.LimitReader(content, maxSegmentSize+1))
+		}
+		if r.segment.Len() > maxSegmentSize {
+			err = fmt.Errorf("the segment has more than %d bytes", maxSegmentSize)
 		}
 		if err == nil {
 			return nil

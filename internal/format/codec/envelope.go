@@ -110,6 +110,12 @@ func (envelope Envelope) SealPayload(payload []byte) []byte {
 	})
 }
 
+// GetPayloadSize returns the bytes that OpenEnvelope would allocate for body, which it does not verify.
+func GetPayloadSize(body []byte) uint64 {
+	size, _ := binary.Uvarint(body[min(headerSize, len(body)):])
+	return size
+}
+
 // OpenEnvelope verifies body and returns a Decoder for its payload. The error is
 // ErrCorrupt, ErrNewerFormat or, if a node or value was expected, ErrReclaimed.
 // The marker of a reclaimed object is an empty body or, in version 1, an envelope of KindReclaimed.

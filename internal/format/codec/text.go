@@ -2,7 +2,6 @@ package codec
 
 import (
 	"encoding/base64"
-	"encoding/binary"
 	"errors"
 )
 
@@ -12,6 +11,8 @@ const maxTextSize = 16 << 10
 // maxFeedCursorSize replaces maxTextSize for the cursor of a feed, which lists key ranges.
 const maxFeedCursorSize = 8 << 20
 
+var errMalformedText = errors.New("the text is malformed, truncated or from a newer release")
+
 // SealText returns the envelope of payload as URL-safe text.
 func SealText(kind Kind, payload []byte) string {
 	return base64.RawURLEncoding.EncodeToString(SealEnvelope(kind, payload))
@@ -19,24 +20,20 @@ func SealText(kind Kind, payload []byte) string {
 
 // OpenText verifies what SealText returned. Its error describes the text, and is of no error class.
 func OpenText(expectedKind Kind, text string) (*Decoder, error) {
-	errMalformed := errors.New("the text is malformed, truncated or from a newer release")
 	maxSize := maxTextSize
 	if expectedKind == KindFeedCursor {
 		maxSize = maxFeedCursorSize
 	}
 	if len(text) > maxSize {
-		return nil, errMalformed
+		return nil, errMalformedText
 	}
 	body, err := base64.RawURLEncoding.DecodeString(text)
-	if err != nil || len(body) < headerSize {
-		return nil, errMalformed
-	}
-	if size, _ := binary.Uvarint(body[headerSize:]); size > uint64(maxSize) {
-		return nil, errMalformed
+	if err != nil || GetPayloadSize(body) > uint64(maxSize) {
+		return nil, errMalformedText
 	}
 	d, err := OpenEnvelope(expectedKind, body)
 	if err != nil {
-		return nil, errMalformed
+		return nil, errMalformedText
 	}
 	return d, nil
 }

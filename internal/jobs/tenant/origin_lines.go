@@ -23,7 +23,11 @@ func (p *ParentParser) visitRecord(record ParentRecord, isIdempotencyRecord bool
 		return p.visit(record)
 	}
 	p.heldRecords = append(p.heldRecords, record)
-	return nil
+	return p.budget.ReserveMemory(getHeldSize(&record))
+}
+
+func getHeldSize(record *ParentRecord) int {
+	return itemMemorySize + len(record.Key) + len(record.Value)
 }
 
 // joinOrigin gives the origin in line to its record. It drops one whose record has been removed.
@@ -42,6 +46,7 @@ func (p *ParentParser) joinOrigin(line ParentRecord) error {
 // releaseRecords passes on the held records whose origin's key is below nextKey, or all of them if that is "".
 func (p *ParentParser) releaseRecords(nextKey string) error {
 	for ; len(p.heldRecords) > 0 && (nextKey == "" || p.heldRecords[0].Key+txn.OriginSuffix < nextKey); p.heldRecords = p.heldRecords[1:] {
+		p.budget.ReleaseMemory(getHeldSize(&p.heldRecords[0]))
 		if err := p.visit(p.heldRecords[0]); err != nil {
 			return err
 		}

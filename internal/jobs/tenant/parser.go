@@ -20,6 +20,13 @@ import (
 	"github.com/nuvola-fleet/ledger/tuple"
 )
 
+const (
+	// maxHeaderListLength bounds the key types and the indexes of one collection. A record has at most that many index entries.
+	maxHeaderListLength = txn.MaxKeyCount
+	// itemMemorySize estimates the memory of a collection, an index, a key type or a held record, without its strings.
+	itemMemorySize = 256
+)
+
 // ParentParser checks the lines of a parent's export, and passes its records to visit.
 type ParentParser struct {
 	// parent receives the records. begin compares it with the parent that the header names.
@@ -38,6 +45,8 @@ type ParentParser struct {
 	lastKey    string
 	// heldRecords may still get an origin. See visitRecord.
 	heldRecords []ParentRecord
+	// budget counts the collections and heldRecords.
+	budget transfer.MemoryBudget
 
 	hasCollectionRecord bool
 	maxEventTimestamp   uint64
@@ -84,6 +93,9 @@ func (p *ParentParser) parseCollection(header *collectionHeader) error {
 	if header.Kind = tabletype.Kind(strings.ToLower(string(header.Kind))); !isMember || !catalog.IsValidName(name) || catalog.KindTags[header.Kind] == "" {
 		return newInputError("found the %.20q %.200q, expected a table, log or counter of group %q", header.Kind, header.Name, p.parent.GroupName)
 	}
+	if err := p.admitCollection(header); err != nil {
+		return err
+	}
 	p.collection, p.prefix, p.valueTypes = header, p.parent.Prefix+catalog.KindTags[header.Kind]+catalog.EncodeName(name), nil
 	info := tabletype.CollectionInfo{Name: header.Name, Kind: header.Kind, KeyTypes: slices.Concat(p.parent.Types, header.KeyTypes), ParentLength: len(p.parent.Types)}
 	for _, index := range header.Indexes {
@@ -98,6 +110,21 @@ func (p *ParentParser) parseCollection(header *collectionHeader) error {
 		return p.addTable(info)
 	}
 	return nil
+}
+
+// admitCollection reserves memory for the tables that addTable keeps.
+func (p *ParentParser) admitCollection(header *collectionHeader) error {
+	if max(len(header.KeyTypes), len(header.Indexes)) > maxHeaderListLength {
+		return fmt.Errorf("%w: the collection has %d key types and %d indexes, the limit is %d", ledger.ErrTooLarge, len(header.KeyTypes), len(header.Indexes), maxHeaderListLength)
+	}
+	size := itemMemorySize * (1 + len(header.KeyTypes) + len(header.Indexes))
+	for _, keyType := range header.KeyTypes {
+		size += len(keyType)
+	}
+	for _, index := range header.Indexes {
+		size += len(index.Definition)
+	}
+	return p.budget.ReserveMemory(size)
 }
 
 func (p *ParentParser) parseRecord(line *parentLine) (err error) {
