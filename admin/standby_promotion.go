@@ -9,6 +9,7 @@ import (
 
 	"github.com/nuvola-fleet/ledger"
 	"github.com/nuvola-fleet/ledger/internal/base/background"
+	"github.com/nuvola-fleet/ledger/internal/base/failure"
 	"github.com/nuvola-fleet/ledger/internal/engine"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
@@ -114,7 +115,7 @@ func fencePrimary(ctx context.Context, db, primary *ledger.DB) (isFenced bool, e
 		return errors.Join(runWithTimeout(ctx, timeout/2, func(ctx context.Context) error { return fenceAvailableHeads(ctx, source) }), SetReadOnly(ctx, primary, true))
 	})
 	if err := cmp.Or(claimErr, fenceErr); err != nil {
-		partitions.Settings.Logger.WarnContext(ctx, "ledger: the forced promotion has not fenced all of the primary", "error", err)
+		partitions.Settings.Logger.WarnContext(ctx, "ledger: the forced promotion has not fenced all of the primary", "error", failure.FormatForLog(err))
 		return false, ctx.Err()
 	}
 	return true, nil

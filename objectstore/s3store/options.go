@@ -199,6 +199,9 @@ func parseEndpoint(endpoint string) (*url.URL, error) {
 	parsed, err := url.Parse(endpoint)
 	if err != nil || parsed.Scheme != "http" && parsed.Scheme != "https" || parsed.Hostname() == "" ||
 		parsed.RawQuery != "" || parsed.Fragment != "" {
+		if index := strings.IndexAny(endpoint, "?#"); index >= 0 {
+			endpoint = endpoint[:index+1] + "..." // The rest may be a token.
+		}
 		return nil, fmt.Errorf("%w: endpoint %q must have the form http://host[:port] or https://host[:port]", ErrInvalidOptions, endpoint)
 	}
 	return parsed, nil

@@ -1,9 +1,6 @@
 package failure
 
-import (
-	"fmt"
-	"regexp"
-)
+import "fmt"
 
 // ErrDeadlineNear is the ErrRetryable of a call that ends early, because it would not finish by its deadline.
 var ErrDeadlineNear = fmt.Errorf("%w", ErrRetryable)
@@ -41,9 +38,3 @@ type DelayError struct {
 
 func (e *DelayError) Error() string { return fmt.Sprintf("%v; cause %s: %s", e.Err, e.Cause, e.Detail) }
 func (e *DelayError) Unwrap() error { return e.Err }
-
-var detailPattern = regexp.MustCompile(`(; cause [a-z_]+): .*`)
-
-// FormatWithoutDetails returns the text of err without the Detail of any DelayError in it.
-// It edits the text, because an error of fmt.Errorf has copied that of the errors that it wraps.
-func FormatWithoutDetails(err error) string { return detailPattern.ReplaceAllString(err.Error(), "$1") }

@@ -36,7 +36,7 @@ func (r *Recorder) ReportFailure(ctx context.Context, task string, err error, at
 	r.CountEvent(BackgroundFailed)
 	if count := r.failures.addFailure(task); count > 0 {
 		r.failures.logger.LogAttrs(ctx, slog.LevelWarn, "ledger: background task failed",
-			append([]slog.Attr{slog.String("task", task), slog.Int("count", count), slog.String("error", failure.FormatWithoutDetails(err))}, attributes...)...)
+			append([]slog.Attr{slog.String("task", task), slog.Int("count", count), slog.String("error", failure.FormatForLog(err))}, attributes...)...)
 	}
 }
 

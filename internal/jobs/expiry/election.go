@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"sync"
 	"time"
 
@@ -99,7 +100,7 @@ func (c *candidate) runUntilClosed(ctx context.Context) {
 
 func (c *candidate) reportFailure(ctx context.Context, err error) {
 	if !errors.Is(err, failure.ErrReadOnly) {
-		c.store.Telemetry.ReportFailure(ctx, "expire records", err)
+		c.store.Telemetry.ReportFailure(ctx, "expire records", err, slog.String("table", c.index.Table.Name))
 	}
 }
 

@@ -133,7 +133,7 @@ func LoadState(ctx context.Context, source *partition.Manager, previous *State) 
 		}
 		err := c.loadField(ctx, source, &s)
 		if c.toleratesDamage && errors.Is(err, failure.ErrCorrupt) {
-			source.Settings.Logger.WarnContext(ctx, "ledger: an object is damaged, so a copy of the database lacks its content", "error", err)
+			source.Settings.Logger.WarnContext(ctx, "ledger: an object is damaged, so a copy of the database lacks its content", "error", failure.FormatForLog(err))
 			return nil
 		}
 		return err

@@ -139,4 +139,4 @@ func (d *Deleter) deleteBatch(ctx context.Context, keys []string) (nextSize int,
 }
 
 // ErrUnreadableRecord marks an error of SelectRecords that concerns only one record.
-var ErrUnreadableRecord = errors.New("the record cannot be evaluated")
+var ErrUnreadableRecord = failure.NewLoggableError("the record cannot be evaluated")

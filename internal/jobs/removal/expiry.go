@@ -40,7 +40,7 @@ type expiryPass struct {
 }
 
 // errSkippedRecord marks the result of a pass that is complete, apart from the records that its repetition would skip too.
-var errSkippedRecord = errors.New("a record cannot expire")
+var errSkippedRecord = failure.NewLoggableError("a record cannot expire")
 
 // expireValues deletes the values of policy that were written by cutoff. A key or a head that fails does not stop the others.
 func (r Remover) expireValues(ctx context.Context, policy *Policy, cutoff uint64) error {

@@ -111,7 +111,7 @@ func (s *Sweeper) SweepEpochs(ctx context.Context, view *partition.View) (uint64
 		err = nil
 	}
 	for _, fault := range p.report.Faults {
-		s.manager.Settings.Logger.ErrorContext(ctx, "ledger: sweep found a corrupt object", "error", fault)
+		s.manager.Settings.Logger.ErrorContext(ctx, "ledger: sweep found a corrupt object", "error", failure.FormatForLog(fault))
 	}
 	return p.sweptRevision, err
 }
