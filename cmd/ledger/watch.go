@@ -199,7 +199,12 @@ func newGapFields(gap ledger.FeedGap) gapFields {
 
 // writeBatches saves each cursor after the output that it follows, so a crash can repeat a batch but cannot skip one.
 func writeBatches[Change any](w *watcher, batches iter.Seq2[ledger.FeedBatch[Change], error], encode func(*json.Encoder, Change) error) error {
-	output := bufio.NewWriterSize(w.command.OutOrStdout(), 64<<10)
+	if removedSize, err := repairLastLine(w.command.OutOrStdout()); err != nil {
+		return err
+	} else if removedSize > 0 {
+		w.command.PrintErrf("Removed a partial line of %d bytes from the end of the output.\n", removedSize)
+	}
+	output := lineWriter{bufio.NewWriterSize(w.command.OutOrStdout(), 64<<10)}
 	encoder := jsonl.NewEncoder(output)
 	for batch, err := range batches {
 		if err != nil {

@@ -1,0 +1,64 @@
+package main
+
+import (
+	"encoding/json"
+	"errors"
+	"io"
+	"os"
+	"path/filepath"
+	"runtime"
+	"strings"
+	"testing"
+
+	"github.com/spf13/cobra"
+
+	"github.com/nuvola-fleet/ledger"
+)
+
+func writeChanges(output io.Writer, changes ...string) error {
+	w := &watcher{command: &cobra.Command{}}
+	w.command.SetOut(output)
+	w.command.SetErr(io.Discard)
+	return writeBatches(w, func(yield func(ledger.FeedBatch[string], error) bool) {
+		yield(ledger.FeedBatch[string]{Changes: changes}, nil)
+	}, func(encoder *json.Encoder, change string) error { return encoder.Encode(change) })
+}
+
+func TestWatchRepairsLastLineOfItsOutput(t *testing.T) {
+	if runtime.GOOS != "linux" {
+		t.Skip("only /proc can open a file descriptor for reading")
+	}
+	for content, expected := range map[string]string{
+		"{}\n":            "{}\n",
+		"{}\n{\"key\":\"": "{}\n",
+		"{\"ke":           "",
+		"{}\n\x00\x00":    "{}\n",
+		"{}\n{\"key\":1}": "{}\n{\"key\":1}\n",
+		"a note":          "a note\n",
+	} {
+		path := filepath.Join(t.TempDir(), "changes.jsonl")
+		writeErr := os.WriteFile(path, []byte(content), 0o600)
+		output, openErr := os.OpenFile(path, os.O_WRONLY|os.O_APPEND, 0)
+		err := errors.Join(writeErr, openErr, writeChanges(output), output.Close())
+		expected += `{"checkpoint":0,"cursor":""}` + "\n"
+		if actual, readErr := os.ReadFile(path); err != nil || readErr != nil || string(actual) != expected {
+			t.Errorf("content=%q: output=%q err=%v, expected %q", content, actual, errors.Join(err, readErr), expected)
+		}
+	}
+}
+
+// wholeLineWriter fails a Write that ends inside a line.
+type wholeLineWriter struct{}
+
+func (wholeLineWriter) Write(content []byte) (int, error) {
+	if !strings.HasSuffix(string(content), "\n") {
+		return 0, io.ErrShortWrite
+	}
+	return len(content), nil
+}
+
+func TestWatchWritesWholeLines(t *testing.T) {
+	if err := writeChanges(wholeLineWriter{}, strings.Repeat("a", 40<<10), strings.Repeat("b", 40<<10), strings.Repeat("c", 100<<10)); err != nil {
+		t.Error(err)
+	}
+}
