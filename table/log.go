@@ -2,6 +2,7 @@ package table
 
 import (
 	"encoding/hex"
+	"strconv"
 
 	"github.com/nuvola-fleet/ledger"
 	"github.com/nuvola-fleet/ledger/internal/catalog"
@@ -65,6 +66,16 @@ func (p Position) GetAppendCommit() (ledger.Timestamp, ledger.TransactionID) {
 	key, _ := parsePosition(catalog.Layout{}, p)
 	timestamp, id := parseAppendCommit(key)
 	return ledger.Timestamp(timestamp), ledger.TransactionID(id)
+}
+
+// GetAppendIndex returns the count of earlier appends, to any stream, in the transaction of [Position.GetAppendCommit]. The two identify the event.
+func (p Position) GetAppendIndex() int {
+	key, _ := parsePosition(catalog.Layout{}, p)
+	if _, _, isAppend := head.ParseAppendKey(key); !isAppend {
+		return 0
+	}
+	index, _ := strconv.ParseUint(key[len(key)-tenant.EventIDSize+2*len(tree.TransactionID{}):], 16, 16) // An import has checked the digits.
+	return int(index)
 }
 
 // getInterval returns nil if q does not restrict the time.

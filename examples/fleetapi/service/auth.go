@@ -31,9 +31,11 @@ type tokenClaims struct {
 	jwt.RegisteredClaims
 	Role Role   `json:"role"`
 	Org  string `json:"org,omitempty"`
+	// OrgCreatedAt is the orgRecord.CreatedAt of Org.
+	OrgCreatedAt *int64 `json:"org_created_at,omitempty"`
 }
 
-// Authenticator issues and verifies signed tokens, so authentication reads nothing from the store.
+// Authenticator issues and verifies signed tokens.
 type Authenticator struct{ secret []byte }
 
 // NewAuthenticator returns an Authenticator. All instances need the same secret.
@@ -46,8 +48,12 @@ func NewAuthenticator(secret string) (*Authenticator, error) {
 
 // IssueToken returns a token that is valid for 24 hours. orgID is empty for RoleOperator.
 func (a *Authenticator) IssueToken(role Role, orgID, subject string) (string, error) {
-	registered := jwt.RegisteredClaims{Subject: subject, ExpiresAt: jwt.NewNumericDate(time.Now().Add(tokenLifetime))}
-	return jwt.NewWithClaims(jwt.SigningMethodHS256, tokenClaims{registered, role, orgID}).SignedString(a.secret)
+	return a.signToken(tokenClaims{Role: role, Org: orgID}, subject)
+}
+
+func (a *Authenticator) signToken(claims tokenClaims, subject string) (string, error) {
+	claims.Subject, claims.ExpiresAt = subject, jwt.NewNumericDate(time.Now().Add(tokenLifetime))
+	return jwt.NewWithClaims(jwt.SigningMethodHS256, claims).SignedString(a.secret)
 }
 
 // authorizeRequest requires one of roles. Only an operator may name another org than its own.

@@ -34,6 +34,8 @@ type call struct {
 	caller         tokenClaims
 	org            string
 	body           []byte
+	// isOrgChecked means that the handler's result is from a transaction with checkOrg.
+	isOrgChecked bool
 }
 
 func (s *Service) newCall(writer http.ResponseWriter, request *http.Request, roles []Role) (*call, error) {
@@ -55,7 +57,7 @@ func (s *Service) newCall(writer http.ResponseWriter, request *http.Request, rol
 	if err != nil {
 		return nil, newProblem(http.StatusBadRequest, "the body is incomplete")
 	}
-	return &call{request, writer.Header(), caller, request.PathValue("org"), body}, nil
+	return &call{Request: request, responseHeader: writer.Header(), caller: caller, org: request.PathValue("org"), body: body}, nil
 }
 
 var identifierPattern = regexp.MustCompile(`^[a-z0-9][a-z0-9-]{0,62}$`)
@@ -129,13 +131,13 @@ type page[T any] struct {
 
 // commitWrite commits the writes of run and the audit event as one transaction,
 // at most once per Idempotency-Key of the org, and responds with content. The
-// idempotency record has a digest of the request and the first response.
+// idempotency record has a digest of the request, and the part of the first response that the service has generated.
 func commitWrite[T any](s *Service, c *call, status int, content T, event auditEvent, run func(*ledger.Tx) error) (response, error) {
 	key := c.Header.Get("Idempotency-Key")
 	if key == "" || len(key) > maxIdempotencyKeySize {
 		return response{}, newProblem(http.StatusBadRequest, "a write needs an Idempotency-Key header of 1 to %d bytes", maxIdempotencyKeySize)
 	}
-	body, err := json.Marshal(content)
+	result, err := encodeResult(content)
 	if err != nil {
 		return response{}, err
 	}
@@ -143,20 +145,35 @@ func commitWrite[T any](s *Service, c *call, status int, content T, event auditE
 	event.Actor = c.caller.Subject
 
 	commit, err := s.db.RunTransaction(c.Context(), func(tx *ledger.Tx) error {
+		if err := c.checkOrg(tx); err != nil {
+			return err
+		}
 		auditLog.AppendRecord(tx, c.org, event)
-		tx.SetResult(body)
+		tx.SetResult(result)
 		return run(tx)
 	}, ledger.WithIdempotencyKey(key), ledger.WithRequestDigest(request), orgGroup.WithIdempotencyParent(c.org))
 	if err != nil {
 		return response{}, err
 	}
-	if commit.IsReplay {
+	if c.isOrgChecked = !commit.IsReplay; commit.IsReplay {
 		// Version 0.1 of this service stored the digest before the response, in the result.
 		digest := sha256.Sum256(request)
-		if body = bytes.TrimPrefix(commit.Result, digest[:legacyDigestSize]); !json.Valid(body) {
+		if json.Unmarshal(bytes.TrimPrefix(commit.Result, digest[:legacyDigestSize]), &content) != nil {
 			return response{}, ledger.ErrIdempotencyKeyReused
 		}
 		c.responseHeader.Set("Idempotent-Replayed", "true")
 	}
-	return response{status, body}, nil
+	return newResponse(status, content)
+}
+
+// encodeResult returns content without its personal data, because the erasure of a member leaves the idempotency records. A repeated request has that data again.
+func encodeResult[T any](content T) ([]byte, error) {
+	encoded, err := json.Marshal(content)
+	var fields map[string]json.RawMessage
+	if err := cmp.Or(err, json.Unmarshal(encoded, &fields)); err != nil {
+		return nil, err
+	}
+	delete(fields, "email")
+	delete(fields, "name")
+	return json.Marshal(fields)
 }

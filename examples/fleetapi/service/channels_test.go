@@ -28,8 +28,10 @@ func TestHistoryListsOnlyVersionsAfterRemovalOfOrg(t *testing.T) {
 		db := f.instances[0].DB
 		f.publishConfig(http.StatusCreated, "erased")
 		requireNoError(t, orgGroup.EraseParent(t.Context(), db, "acme", jobtest.WithNewID()))
+		f.recreateAcme()
 		deleted := f.publishConfig(http.StatusCreated, "deleted").Version
 		requireNoError(t, orgGroup.DeleteParent(t.Context(), db, "acme", jobtest.WithNewID()))
+		f.recreateAcme()
 		expected := []string{f.publishConfig(http.StatusCreated, "current").Version, deleted}
 		if versions := f.listVersions(channelPath+"/history", func() {}); !slices.Equal(versions, expected) {
 			t.Errorf("versions=%q, expected %q", versions, expected)

@@ -3,6 +3,8 @@ package service
 import (
 	"errors"
 	"net/http"
+	"regexp"
+	"slices"
 	"strings"
 	"sync"
 	"unicode"
@@ -30,18 +32,40 @@ var listLetterVariants = sync.OnceValue(func() (variants []letterVariant) {
 	return variants
 })
 
-// requireNoEmailVariant enforces the uniqueness of membersByFoldedEmail until that index is built.
-func requireNoEmailVariant(tx *ledger.Tx, email string) error {
-	_, err := membersByFoldedEmail.GetRecord(tx, email)
-	if errors.Is(err, table.ErrIndexNotReady) {
-		if _, err = findEmailVariant(tx, "", foldEmail(email)); err == nil {
-			return newProblem(http.StatusConflict, "the email is taken")
+// dottedIPattern matches the spellings of İ with a combining dot, such as its lower case in Unicode.
+var dottedIPattern = regexp.MustCompile(`[iIıİ]\x{307}+`)
+
+// composeDottedI returns email as the service stores it. table.FoldCase maps İ to i, so it tells İ from those spellings.
+func composeDottedI(email string) string { return dottedIPattern.ReplaceAllString(email, "İ") }
+
+// requireNoEmailVariant enforces what membersByFoldedEmail does not: its uniqueness until it is built, and that beside a stored combining dot.
+func requireNoEmailVariant(tx *ledger.Tx, key memberKey, email string) error {
+	switch _, err := findMemberByEmail(tx, email, key); {
+	case err == nil:
+		return newProblem(http.StatusConflict, "the email is taken")
+	case errors.Is(err, ledger.ErrNotFound):
+		return nil
+	default:
+		return err
+	}
+}
+
+// findMemberByEmail returns a member other than ignored who has email in any letter case.
+func findMemberByEmail(reader ledger.Reader, email string, ignored memberKey) (table.Record[memberKey, member], error) {
+	composed := composeDottedI(email)
+	// Versions up to 0.5 have stored an address as it was given.
+	for _, spelling := range slices.Compact([]string{email, composed, strings.ReplaceAll(composed, "İ", "i\u0307")}) {
+		record, err := membersByFoldedEmail.GetRecord(reader, spelling)
+		if errors.Is(err, table.ErrIndexNotReady) {
+			if record, err = membersByEmail.GetRecord(reader, spelling); errors.Is(err, ledger.ErrNotFound) {
+				record, err = findEmailVariant(reader, "", foldEmail(spelling))
+			}
+		}
+		if !errors.Is(err, ledger.ErrNotFound) && (err != nil || record.Key != ignored) {
+			return record, err
 		}
 	}
-	if errors.Is(err, ledger.ErrNotFound) {
-		return nil
-	}
-	return err
+	return table.Record[memberKey, member]{}, ledger.ErrNotFound
 }
 
 // findEmailVariant searches membersByEmail for an address that starts with prefix, and whose remainder folds to

@@ -44,7 +44,7 @@ func (s *Service) createInvitation(c *call) (response, error) {
 	if maxSeconds := int64(maxInvitationLifetime.Seconds()); body.LifetimeSeconds < 1 || body.LifetimeSeconds > maxSeconds {
 		return response{}, newProblem(http.StatusBadRequest, "lifetime_seconds must be from 1 to %d", maxSeconds)
 	}
-	key, value := memberKey{c.org, generateID()}, invitation{body.Email, table.ComputeExpiryTime(s.db, time.Duration(body.LifetimeSeconds)*time.Second)}
+	key, value := memberKey{c.org, generateID()}, invitation{composeDottedI(body.Email), table.ComputeExpiryTime(s.db, time.Duration(body.LifetimeSeconds)*time.Second)}
 	return commitWrite(s, c, http.StatusCreated, invitationResponse{key, value}, auditEvent{Action: "invite_member", Member: key.ID}, func(tx *ledger.Tx) error {
 		invitations.InsertRecord(tx, key, value)
 		return nil
@@ -84,9 +84,13 @@ func (s *Service) acceptInvitation(c *call) (response, error) {
 		if s.db.GetTimestamp().GetTime().After(record.Value.ExpiresAt) {
 			return ledger.ErrNotFound
 		}
+		email := composeDottedI(record.Value.Email)
+		if err := requireNoEmailVariant(tx, key, email); err != nil {
+			return err
+		}
 		invitations.DeleteRecord(tx, key)
-		members.InsertRecord(tx, key, member{Email: record.Value.Email, Name: body.Name})
-		return requireNoEmailVariant(tx, record.Value.Email)
+		members.InsertRecord(tx, key, member{Email: email, Name: body.Name})
+		return nil
 	})
 }
 

@@ -28,7 +28,7 @@ func validateEmail(email string) error {
 
 func decodeMember(c *call) (member, error) {
 	value, err := decodeBody[member](c)
-	return value, cmp.Or(err, validateEmail(value.Email), validateName("name", value.Name))
+	return member{composeDottedI(value.Email), value.Name}, cmp.Or(err, validateEmail(value.Email), validateName("name", value.Name))
 }
 
 func (s *Service) createMember(c *call) (response, error) {
@@ -39,7 +39,7 @@ func (s *Service) createMember(c *call) (response, error) {
 	key := memberKey{c.org, generateID()}
 	event := auditEvent{Action: "create_member", Member: key.ID}
 	return commitWrite(s, c, http.StatusCreated, memberResponse{memberKey: key, member: value}, event, func(tx *ledger.Tx) error {
-		if err := requireNoEmailVariant(tx, value.Email); err != nil {
+		if err := requireNoEmailVariant(tx, key, value.Email); err != nil {
 			return err
 		}
 		members.InsertRecord(tx, key, value) // The commit fails if membersByEmail has the email.
@@ -57,7 +57,7 @@ func (s *Service) updateMember(c *call) (response, error) {
 	return commitWrite(s, c, http.StatusOK, memberResponse{memberKey: key, member: value}, event, func(tx *ledger.Tx) error {
 		current, err := members.GetRecord(tx, key)
 		if err == nil && foldEmail(current.Value.Email) != foldEmail(value.Email) {
-			err = requireNoEmailVariant(tx, value.Email)
+			err = requireNoEmailVariant(tx, key, value.Email)
 		}
 		if err != nil {
 			return err
@@ -93,13 +93,7 @@ func (s *Service) findMember(c *call) (response, error) {
 	}
 	var found memberResponse
 	err := s.db.RunReadTransaction(c.Context(), func(tx *ledger.ReadTx) error {
-		record, err := membersByFoldedEmail.GetRecord(tx, email)
-		if errors.Is(err, table.ErrIndexNotReady) {
-			record, err = membersByEmail.GetRecord(tx, email)
-			if errors.Is(err, ledger.ErrNotFound) {
-				record, err = findEmailVariant(tx, "", foldEmail(email))
-			}
-		}
+		record, err := findMemberByEmail(tx, email, memberKey{})
 		found = memberResponse{memberKey: record.Key, member: record.Value}
 		if err != nil || channel == "" {
 			return err

@@ -33,7 +33,7 @@ func (s *Service) createOrg(c *call) (response, error) {
 		return response{}, err
 	}
 	return commitWrite(s, c, http.StatusCreated, orgResponse{c.org, value}, auditEvent{Action: "create_org"}, func(tx *ledger.Tx) error {
-		orgs.InsertRecord(tx, c.org, value)
+		orgs.InsertRecord(tx, c.org, orgRecord{value, time.Now().UnixMicro()})
 		return nil
 	})
 }
@@ -43,10 +43,9 @@ func (s *Service) getOrg(c *call) (response, error) {
 	if err != nil {
 		return response{}, err
 	}
-	return newResponse(http.StatusOK, orgResponse{c.org, record.Value})
+	return newResponse(http.StatusOK, orgResponse{c.org, record.Value.org})
 }
 
-// issueToken checks that the org exists. Orgs are never deleted, so no request with the token needs to.
 func (s *Service) issueToken(c *call) (response, error) {
 	body, err := decodeBody[struct {
 		Role    Role   `json:"role"`
@@ -61,10 +60,11 @@ func (s *Service) issueToken(c *call) (response, error) {
 	case body.Role == RoleAdmin && c.caller.Role != RoleOperator:
 		return response{}, newProblem(http.StatusForbidden, "only an operator issues admin tokens")
 	}
-	if _, err := orgs.LoadRecord(c.Context(), s.db, c.org); err != nil {
+	record, err := orgs.LoadRecord(c.Context(), s.db, c.org)
+	if err != nil {
 		return response{}, err
 	}
-	token, err := s.authenticator.IssueToken(body.Role, c.org, body.Subject)
+	token, err := s.authenticator.signToken(tokenClaims{Role: body.Role, Org: c.org, OrgCreatedAt: &record.Value.CreatedAt}, body.Subject)
 	if err != nil {
 		return response{}, err
 	}

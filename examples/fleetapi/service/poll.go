@@ -23,6 +23,9 @@ func (s *Service) pollConfig(c *call) (response, error) {
 	// active has no Config while the client's version is current.
 	var active configResponse
 	readConfig := func(tx *ledger.ReadTx) error {
+		if err := c.checkOrg(tx); err != nil {
+			return err
+		}
 		pointer, err := pointers.GetRecord(tx, c.getChannelKey())
 		active = configResponse{versionKey: c.getVersionKey(pointer.Value)}
 		if err != nil || c.hasVersion(pointer.Value) {
@@ -33,6 +36,7 @@ func (s *Service) pollConfig(c *call) (response, error) {
 		return err
 	}
 	hasAnswer := false
+	c.isOrgChecked = true // Each answer is from a run of readConfig.
 	if waitSeconds > 0 {
 		ctx, cancel := context.WithTimeout(c.Context(), time.Duration(waitSeconds)*time.Second)
 		defer cancel()

@@ -12,6 +12,7 @@ func TestCursorOfErasedSnapshotIsGone(t *testing.T) {
 		f.publishConfig(http.StatusCreated, "first")
 		cursor := f.expectStatus(http.StatusOK, f.acme, "GET /v1/orgs/acme/audit?limit=1", "").Cursor
 		requireNoError(t, orgGroup.EraseParent(t.Context(), f.instances[0].DB, "acme", jobtest.WithNewID()))
+		f.recreateAcme()
 		f.expectStatus(http.StatusGone, f.acme, "GET /v1/orgs/acme/audit?cursor="+cursor, "")
 		f.expectStatus(http.StatusOK, f.acme, "GET /v1/orgs/acme/audit", "")
 	})

@@ -14,7 +14,7 @@ import (
 var (
 	orgGroup = table.NewGroup[string]("org")
 
-	orgs     = table.NewTable[string, org]("orgs", table.InGroup(orgGroup))
+	orgs     = table.NewTable[string, orgRecord]("orgs", table.InGroup(orgGroup))
 	members  = table.NewTable[memberKey, member]("members", table.InGroup(orgGroup))
 	configs  = table.NewTableWithCodec[versionKey]("configs", table.BytesCodec[json.RawMessage]{}, table.InGroup(orgGroup))
 	pointers = table.NewTableWithCodec[channelKey]("pointers", table.BytesCodec[string]{}, table.InGroup(orgGroup))
@@ -44,6 +44,12 @@ func foldEmail(email string) string {
 
 type org struct {
 	Name string `json:"name"`
+}
+
+type orgRecord struct {
+	org
+	// CreatedAt, in Unix microseconds, tells the org from an earlier one with its ID. It is 0 if version 0.5 or earlier has created it.
+	CreatedAt int64 `json:"created_at,omitempty"`
 }
 
 type memberKey struct {

@@ -88,7 +88,7 @@ func (s *Service) newEndpoint(handle handler, roles []Role) http.HandlerFunc {
 		var result response
 		c, err := s.newCall(writer, request, roles)
 		if err == nil {
-			result, err = handle(c)
+			result, err = s.runHandler(handle, c)
 		}
 		if err != nil {
 			result = s.newErrorResponse(request, header, err)

@@ -10,6 +10,7 @@ import (
 	"log/slog"
 	"net/http"
 	"slices"
+	"strconv"
 	"time"
 
 	"github.com/nuvola-fleet/ledger"
@@ -136,9 +137,13 @@ func (w *Webhook) followEvents(ctx context.Context, lease table.Lease[string], p
 func listEvents(changes []table.Record[string, auditEvent]) (events []webhookEvent) {
 	for _, change := range changes {
 		if change.Exists { // The deletion of an event, as with its org, is a change too.
-			// Each transaction of the service appends one event. A restore of the org writes it again.
-			timestamp, id := change.Position.GetAppendCommit()
-			events = append(events, webhookEvent{id.String(), change.Key, timestamp.GetTime().UTC(), change.Value, change.Position})
+			// A restore of the org writes an event again, in another transaction.
+			timestamp, transactionID := change.Position.GetAppendCommit()
+			id := transactionID.String()
+			if index := change.Position.GetAppendIndex(); index > 0 { // The service appends one event per transaction, and other writers any count.
+				id += "-" + strconv.Itoa(index)
+			}
+			events = append(events, webhookEvent{id, change.Key, timestamp.GetTime().UTC(), change.Value, change.Position})
 		}
 	}
 	return events
