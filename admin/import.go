@@ -127,8 +127,9 @@ func ImportRecords(ctx context.Context, store objectstore.Store, input io.ReadSe
 	if err != nil {
 		return report, err
 	}
+	defer func() { _ = db.Close(ctx) }() // Its timeout says nothing about the job, and loses nothing.
 	report.ResumedCount, err = job.commitRecords(ctx, engine.UnwrapHandle(db), spool)
-	return report, cmp.Or(err, db.Close(ctx))
+	return report, err
 }
 
 // importResult is the stored result of an import, a load or a restore.

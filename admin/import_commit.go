@@ -53,7 +53,7 @@ type committer struct {
 func (j *importJob) commitRecords(ctx context.Context, e *engine.Engine, spool *importSpool) (resumedCount int64, err error) {
 	c := &committer{importSpool: spool, engine: e, options: j.options, resumedCount: j.recordCount, holderIDs: map[string]bool{}}
 	request := jobs.Request{
-		ID: j.options.JobID, Kind: jobs.KindImport, Scope: spool.scope, Description: fmt.Sprint(j.recordCount, " records"),
+		ID: j.options.JobID, Kind: jobs.KindImport, Scope: spool.scope, KeyFilter: spool.keyFilter, Description: fmt.Sprint(j.recordCount, " records"),
 		InputDigest: fmt.Sprintf("%d:%x", windowVersion, j.digest), KeepsRawImports: !j.options.Overwrite, HolderIDs: c.holderIDs, PrepareStart: c.checkConflicts,
 	}
 	if spool.streams.HasOrdinaryMarkerKey() {
@@ -259,6 +259,13 @@ func (c *committer) commitGaps(ctx context.Context, job *jobs.Job) error {
 		return nil
 	}
 	timestamp, err := removal.NewRemover(c.engine).GetTimestamp(ctx, keys.GetSpan())
+	if err != nil {
+		return err
+	}
+	err = jobs.ListJobs(ctx, c.engine, false, func(other *jobs.Job) bool {
+		c.streams.RewritesGaps = other.ID != job.ID && other.Kind == jobs.KindImport && slices.ContainsFunc(keys, other.Scope.OverlapsRange)
+		return !c.streams.RewritesGaps
+	})
 	if err != nil {
 		return err
 	}

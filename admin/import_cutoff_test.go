@@ -1,7 +1,9 @@
 package admin_test
 
 import (
+	"context"
 	"errors"
+	"fmt"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -125,5 +127,57 @@ func TestConsumerIsRefusedAfterImportWritesBehindItsPosition(t *testing.T) {
 		mustSucceed(t, getError(db.GetRange(t.Context(), query)))
 		mustSucceed(t, importFiles(t.Context(), store, admin.ImportOptions{JobID: "import"}, input))
 		requireError(t, "the listing after the append", getError(db.GetRange(t.Context(), query)), ledger.ErrHistoryUnavailable)
+	})
+}
+
+func TestErasureBetweenKeysOfLargeImportDoesNotStopIt(t *testing.T) {
+	var lines strings.Builder
+	for index := range 4100 {
+		fmt.Fprintf(&lines, `{"key":"user/%05d/email","value":"imported"}`+"\n", 2*index)
+	}
+	for name, testCase := range map[string]struct {
+		prefix      string
+		expectedErr error
+	}{"between": {"user/08151/", nil}, "inside": {"user/08150/", ledger.ErrJobSuperseded}} {
+		for kind, erase := range map[string]func(context.Context, *ledger.DB) error{
+			"key": func(ctx context.Context, db *ledger.DB) error {
+				return db.EraseKey(ctx, testCase.prefix+"email", ledger.WithJobID("erasure"))
+			},
+			"range": func(ctx context.Context, db *ledger.DB) error {
+				return db.EraseRange(ctx, ledger.KeyRange{Prefix: testCase.prefix}, ledger.WithJobID("erasure"))
+			},
+		} {
+			t.Run(name+" "+kind, func(t *testing.T) {
+				synctest.Test(t, func(t *testing.T) {
+					store, options := memstore.NewStore(), admin.ImportOptions{JobID: "import"}
+					db := openDatabase(t, store)
+					mustPutValue(t, db, "user/08151/email", []byte("earlier"))
+					interruptImport(t, store, options, lines.String())
+					mustSucceed(t, erase(t.Context(), db))
+					requireError(t, "the repetition", importFiles(t.Context(), store, options, lines.String()), testCase.expectedErr)
+					requireError(t, "the erased key", getError(db.GetValue(t.Context(), testCase.prefix+"email")), ledger.ErrNotFound)
+				})
+			})
+		}
+	}
+}
+
+func TestCancellationKeepsGapOfCompletedImport(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx, database, store := t.Context(), ledgertest.NewDatabase(t), memstore.NewStore()
+		database.EnableStoreTime()
+		source, db := database.OpenInstance().DB, openDatabase(t, store)
+		position := appendEvent(t, db)
+		mustSucceed(t, source.DeclareRetention("log/", ledger.Retention{MaxAge: time.Hour}))
+		time.Sleep(time.Second)
+		appendEvent(t, source)
+		time.Sleep(2 * time.Hour)
+		mustSucceed(t, source.ApplyRetention(ctx))
+		mustPutValue(t, source, "other", []byte("value"))
+		export := exportDatabase(t, source, admin.ExportOptions{})
+		interruptImport(t, store, admin.ImportOptions{JobID: "first"}, export)
+		mustSucceed(t, importFiles(ctx, store, admin.ImportOptions{JobID: "second"}, export))
+		mustSucceed(t, getError(admin.CancelJob(ctx, db, "first")))
+		requireError(t, "a listing across the gap", getError(db.GetRange(ctx, ledger.Query{Prefix: "log/", After: position})), ledger.ErrHistoryUnavailable)
 	})
 }

@@ -2,6 +2,7 @@ package admin
 
 import (
 	"context"
+	"slices"
 	"strings"
 
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
@@ -27,7 +28,9 @@ type importSpool struct {
 	recordCount int64
 	streams     transfer.StreamImport
 	// scope has all keys of sorter and streams.
-	scope           keyrange.Set
+	scope keyrange.Set
+	// keyFilter is nil if scope has no other keys.
+	keyFilter       jobs.KeyFilter
 	hasLegacyValues bool
 	// ambiguousDeletions may be markers, and so are not in sorter. Each deletes an ordinary key if that has a value in the database.
 	ambiguousDeletions []tree.Entry
@@ -38,6 +41,7 @@ type importSpool struct {
 func (j *importJob) fillSpool(ctx context.Context, spool *importSpool) error {
 	spool.streams.ExportTimestamp = j.bounds.timestamp
 	var ranges []keyrange.Range
+	keyFilter := jobs.NewKeyFilter(j.recordCount)
 	_, err := sortRecords(func(visit func(tree.Entry) error) (historyBounds, error) {
 		return j.bounds, j.rereadInput(ctx, func(record tree.Entry) error {
 			spool.streams.AddRecord(record)
@@ -45,7 +49,7 @@ func (j *importJob) fillSpool(ctx context.Context, spool *importSpool) error {
 			if !isWritten {
 				return nil
 			}
-			if spool.streams.MayBeMarker(&record) {
+			if keyFilter.AddKey(record.Key); spool.streams.MayBeMarker(&record) {
 				spool.ambiguousDeletions = append(spool.ambiguousDeletions, tree.Entry{Key: strings.Clone(record.Key), Flags: record.Flags})
 				return nil
 			}
@@ -58,6 +62,12 @@ func (j *importJob) fillSpool(ctx context.Context, spool *importSpool) error {
 		})
 	}, &spool.sorter)
 	spool.scope = jobs.CoarsenRanges(append(ranges, spool.streams.GetKeys()...), maxScopeRangeCount)
+	for _, keys := range spool.streams.GetKeys() {
+		keyFilter.AddKey(keys.Start)
+	}
+	if slices.ContainsFunc(spool.scope, func(keys keyrange.Range) bool { return !keys.IsSingleKey() }) {
+		spool.keyFilter = keyFilter
+	}
 	if err == nil && j.options.Overwrite {
 		spool.erasedCalls, err = j.findErasedCalls()
 	}

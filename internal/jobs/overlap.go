@@ -79,6 +79,13 @@ func (j *Job) interruptImports(run *engine.Run, keepsJob func(*Job) bool) error 
 		if keepsJob(earlier) {
 			continue
 		}
+		if j.Kind.IsErasure() {
+			if hasKeys, err := earlier.mayHaveKeys(run, j.Scope); err != nil {
+				return err
+			} else if !hasKeys {
+				continue
+			}
+		}
 		if !j.Kind.IsRemoval() {
 			j.Predecessors = append(j.Predecessors, earlier.ID)
 		}
@@ -98,7 +105,7 @@ func (j *Job) interruptImports(run *engine.Run, keepsJob func(*Job) bool) error 
 // supersedeImports is part of the completion of j. No cancellation of an earlier job changes the result of j afterwards.
 func (j *Job) supersedeImports(run *engine.Run) (hasMore bool, _ error) {
 	if j.Kind.IsErasure() {
-		if err := deleteObsoleteRanges(run); err != nil {
+		if err := deleteObsoleteKeys(run); err != nil {
 			return false, err
 		}
 	}

@@ -125,18 +125,3 @@ func (j *Job) addDeletedRanges(run *engine.Run, added keyrange.Set) error {
 		}
 	}
 }
-
-// deleteObsoleteRanges deletes the deleted ranges of the jobs that version 0.5 has stopped. It does not know those keys.
-func deleteObsoleteRanges(run *engine.Run) error {
-	entries, err := run.Source.GetRange(run.Context, read.Scan{Keys: keyrange.ForPrefix(deletedRangesPrefix), OmitsValues: true})
-	for _, entry := range entries {
-		record, err := readRecord(run, entry.Key[len(deletedRangesPrefix):])
-		if err != nil {
-			return err
-		}
-		if record.State != StateRunning {
-			run.Transaction.AddWrite(head.Write{Operation: head.OperationDelete, Key: entry.Key})
-		}
-	}
-	return err
-}

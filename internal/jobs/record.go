@@ -22,8 +22,11 @@ const (
 	removalDefinitionPrefix = unfinishedPrefix + "d"
 	importDefinitionPrefix  = unfinishedPrefix + "i"
 	progressPrefix          = unfinishedPrefix + "p"
-	keptCountPrefix         = unfinishedPrefix + "k"
-	deletedRangesPrefix     = unfinishedPrefix + "x"
+	// runningPrefix and one more byte start the keys that an import or restore has only in StateRunning.
+	runningPrefix       = unfinishedPrefix + "r"
+	keyFilterPrefix     = runningPrefix + "f"
+	keptCountPrefix     = runningPrefix + "k"
+	deletedRangesPrefix = runningPrefix + "x"
 )
 
 // GetUnfinishedKeys returns the keys that hold the definitions and the progress of jobs.
@@ -153,14 +156,30 @@ func writeRecord(transaction *txn.Transaction, record Record) error {
 	encoded, err := json.Marshal(record)
 	transaction.AddWrite(head.Write{Operation: head.OperationPut, Key: recordPrefix + record.ID, Value: string(encoded)})
 	if record.State != StateRunning && !record.Kind.IsRemoval() {
-		transaction.AddWrite(head.Write{Operation: head.OperationDelete, Key: deletedRangesPrefix + record.ID})
-		transaction.AddWrite(head.Write{Operation: head.OperationDelete, Key: keptCountPrefix + record.ID})
+		for _, prefix := range []string{keyFilterPrefix, keptCountPrefix, deletedRangesPrefix} {
+			transaction.AddAuxiliaryWrite(head.Write{Operation: head.OperationDelete, Key: prefix + record.ID})
+		}
 	}
 	if record.State.IsFinished() {
 		transaction.AddWrite(head.Write{Operation: head.OperationDelete, Key: record.getDefinitionKey()})
 		transaction.AddWrite(head.Write{Operation: head.OperationDelete, Key: progressPrefix + record.ID})
 		if !record.Kind.IsRemoval() {
 			transaction.DeleteRange(head.DeletedRange{Keys: getBatchLogKeys(record.ID)})
+		}
+	}
+	return err
+}
+
+// deleteObsoleteKeys deletes the keys with runningPrefix of the jobs that version 0.5 has stopped. It does not know those keys.
+func deleteObsoleteKeys(run *engine.Run) error {
+	entries, err := run.Source.GetRange(run.Context, read.Scan{Keys: keyrange.ForPrefix(runningPrefix), OmitsValues: true})
+	for _, entry := range entries {
+		record, err := readRecord(run, entry.Key[len(runningPrefix)+1:])
+		if err != nil {
+			return err
+		}
+		if record.State != StateRunning {
+			run.Transaction.AddAuxiliaryWrite(head.Write{Operation: head.OperationDelete, Key: entry.Key})
 		}
 	}
 	return err

@@ -11,6 +11,7 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/base/failure"
 	"github.com/nuvola-fleet/ledger/internal/engine"
 	"github.com/nuvola-fleet/ledger/internal/format/codec"
+	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
 )
 
@@ -27,6 +28,8 @@ type Request struct {
 	// Parameters is the stored input. InputDigest identifies any other input.
 	Parameters  json.RawMessage
 	InputDigest string
+	// KeyFilter, if not nil, has all keys that a job of KindImport writes.
+	KeyFilter KeyFilter
 	// SourceTimestamp is that of the Definition.
 	SourceTimestamp uint64
 	// KeepsRawImports lets the overlapping jobs of KindImport continue, unless their IDs are in HolderIDs, which
@@ -115,6 +118,9 @@ func (r Request) createJob(ctx context.Context, e *engine.Engine) (job *Job, err
 		}
 		job = &Job{Record: r.newRecord(), Definition: Definition{Scope: r.Scope, Description: r.Description, Parameters: r.Parameters, SourceTimestamp: r.SourceTimestamp}, Engine: e}
 		run.Transaction.RequireCommitAfter(minCutoff)
+		if r.KeyFilter != nil {
+			run.Transaction.AddWrite(head.Write{Operation: head.OperationPut, Key: keyFilterPrefix + r.ID, Value: string(r.KeyFilter)})
+		}
 		if err := job.writeStart(run, r.keepsJob); err != nil || firstBatch == nil {
 			return err
 		}

@@ -24,6 +24,8 @@ type StreamImport struct {
 	ExportTimestamp uint64
 	// MayLackGaps is set for a tenant export that does not state that it has all gaps. Any of its events may precede one.
 	MayLackGaps bool
+	// RewritesGaps is set if the cancellation of an earlier import may revert a gap that the database has.
+	RewritesGaps bool
 
 	streams map[string]*exportedStream
 	// ordinaryKeys have the shape of a marker's key, and a value in the export.
@@ -91,7 +93,7 @@ func (s *StreamImport) ListGapWrites(ctx context.Context, reader read.Reader, ke
 		if exported := s.streams[prefix]; exported != nil && exported.rewrittenGap == stored.Gap {
 			stored.Gap = "" // The value ends that gap, and its deletion starts none.
 		}
-		if gap := s.findGap(prefix, stored, view); gap != "" && gap != stored.Gap {
+		if gap := s.findGap(prefix, stored, view); gap != "" && (gap != stored.Gap || s.RewritesGaps) {
 			writes = append(writes, head.Write{Operation: head.OperationExpire, Key: streams.GetMarkerKey(gap)})
 		}
 		return nil

@@ -42,15 +42,20 @@ func (l Limits) newFilter(node *Node) Filter {
 	}
 	bits := make([]byte, len(node.Entries))
 	for index := range node.Entries {
-		for offset, mask := range getFilterBits(node.Entries[index].Key, len(bits)) {
-			bits[offset] |= mask
-		}
+		SetFilterBits(bits, node.Entries[index].Key)
 	}
 	return Filter(bits)
 }
 
-// mayContainKey returns false only if the leaf has no entry of key.
-func (f Filter) mayContainKey(key string) bool {
+// SetFilterBits adds key to the Filter that bits becomes.
+func SetFilterBits(bits []byte, key string) {
+	for offset, mask := range getFilterBits(key, len(bits)) {
+		bits[offset] |= mask
+	}
+}
+
+// MayContainKey returns false only if the leaf has no entry of key.
+func (f Filter) MayContainKey(key string) bool {
 	if f == "" {
 		return true
 	}

@@ -31,7 +31,7 @@ func loadKeyContent(ctx context.Context, source Source, pointer *Pointer, key st
 
 // FindEntry returns the newest entry of key, which may be a tombstone. It starts no goroutine.
 func FindEntry(ctx context.Context, source Source, root Root, key string) (Entry, bool, error) {
-	for pointer := findPointer(root, key); pointer != nil && pointer.Filter.mayContainKey(key); {
+	for pointer := findPointer(root, key); pointer != nil && pointer.Filter.MayContainKey(key); {
 		content, err := loadKeyContent(ctx, source, pointer, key)
 		if err != nil {
 			return Entry{}, false, err

@@ -62,7 +62,7 @@ func (o ScanOptions) IsPointRead() bool { return o.ExpectedCount == 1 && o.Keys.
 // readNewestEntry descends to the first entry of the only key, and leaves the rest of the path as a pointer.
 func (f *Fragment) readNewestEntry(ctx context.Context, source Source, found []Entry, root Root, isExcluded func(*Pointer) bool) error {
 	key := f.Keys.Start
-	for pointer := findPointer(root, key); pointer != nil && pointer.Filter.mayContainKey(key); {
+	for pointer := findPointer(root, key); pointer != nil && pointer.Filter.MayContainKey(key); {
 		if len(found) > 0 || isExcluded(pointer) {
 			f.Pointers = removeFilters(Root{*pointer})
 			break

@@ -74,7 +74,7 @@ func checkNode(node *Node, pointer *Pointer, section Section, layers [][]Entry) 
 		switch entry := &node.Entries[index]; {
 		case section == SectionLive && node.Height == 0 && entry.IsTombstone():
 			return fmt.Errorf("%w: entry %d of a live leaf is a tombstone", failure.ErrCorrupt, index)
-		case !pointer.Filter.mayContainKey(entry.Key):
+		case !pointer.Filter.MayContainKey(entry.Key):
 			return fmt.Errorf("%w: the key of entry %d is not in the filter of the node's pointer", failure.ErrCorrupt, index)
 		}
 	}

@@ -235,7 +235,7 @@ var removalMutations = []Mutation{
 		{"internal/transfer/streams.go", `s.ExportTimestamp != 0 {`, `false {`},
 	}},
 	{"tenant-import-stores-no-gap", removalTests, "TestMovedLogReportsRemovalsOnEveryRoute", []Edit{
-		{"internal/transfer/streams.go", `gap != "" && gap != stored.Gap`, `gap != "" && false`},
+		{"internal/transfer/streams.go", `gap != "" && (gap != stored.Gap || s.RewritesGaps)`, `gap != "" && false`},
 	}},
 	{"erasure-keeps-start-keys", removalTests, "TestErasureLeavesNoIdentifierInStartKeyOrObjectName", []Edit{
 		{"internal/format/head/retired.go", `!p.Removal.ErasesKeys() ||`, `true ||`},
