@@ -107,6 +107,14 @@ func (c *collection[K, V]) describeRecord(internalKey string) string {
 	return fmt.Sprintf("record %v of table %q", c.DescribeKey(internalKey), c.name)
 }
 
+// escapeValue precedes decodeRecord for a stored version.
+func (c *collection[K, V]) escapeValue(ctx context.Context, e *engine.Engine, version *tree.Entry) error {
+	if !c.IsTable {
+		return nil
+	}
+	return catalog.EscapeLegacyValue(ctx, e, version)
+}
+
 func (c *collection[K, V]) decodeRecord(entry tree.Entry) (record Record[K, V], err error) {
 	record.Exists, record.Timestamp, record.TransactionID = read.HasValue(&entry), ledger.Timestamp(entry.Timestamp), ledger.TransactionID(entry.Transaction)
 	record.Removal = ledger.Removal(read.DescribeRemoval(&entry))
@@ -125,7 +133,10 @@ func (c *collection[K, V]) decodeRecord(entry tree.Entry) (record Record[K, V], 
 	return record, nil
 }
 
-func (c *collection[K, V]) decodeListedRecord(version tree.Entry, position Position) (Record[K, V], error) {
+func (c *collection[K, V]) decodeListedRecord(ctx context.Context, e *engine.Engine, version tree.Entry, position Position) (Record[K, V], error) {
+	if err := c.escapeValue(ctx, e, &version); err != nil {
+		return Record[K, V]{}, err
+	}
 	record, err := c.decodeRecord(version)
 	record.Position = position
 	return record, err
@@ -146,6 +157,9 @@ func (p pointReads[K, V]) getEntries(reader ledger.Reader, keys ...K) ([]tree.En
 			entries, err = run.Source.GetEntries(run.Context, internalKeys...)
 			return len(keys) == 0 || slices.ContainsFunc(entries, func(entry tree.Entry) bool { return !entry.IsTombstone() }), err
 		})
+		for index := 0; index < len(entries) && err == nil; index++ {
+			err = p.records.escapeValue(run.Context, run.Engine, &entries[index])
+		}
 		return entries, err
 	})
 }
@@ -186,7 +200,9 @@ func (p pointReads[K, V]) LoadRecord(ctx context.Context, db *ledger.DB, key K, 
 	e := engine.UnwrapHandle(db)
 	err = e.RunKeyOperation(ctx, internalKey, read.BuildOptions(options), func(ctx context.Context, options read.Options) error {
 		return p.records.checkKeysInCall(ctx, e, options, func(options read.Options) (_ bool, err error) {
-			entry, err = e.GetReader().GetEntry(ctx, internalKey, options)
+			if entry, err = e.GetReader().GetEntry(ctx, internalKey, options); err == nil {
+				err = p.records.escapeValue(ctx, e, &entry)
+			}
 			return !entry.IsTombstone(), err
 		})
 	})
@@ -216,7 +232,7 @@ func (p pointReads[K, V]) ScanHistory(ctx context.Context, db *ledger.DB, key K,
 		err = catalog.ConsumeEntries(func(visit func(tree.Entry) bool) error {
 			return e.GetReader().ScanHistory(ctx, scan, read.Options{AcceptsLease: true}, visit)
 		}, func(entry tree.Entry) (bool, error) {
-			record, err := p.records.decodeRecord(entry)
+			record, err := p.records.decodeListedRecord(ctx, e, entry, "")
 			if err == nil && !hasProof && record.Removal != "" { // Any key of a trimmed range has such an entry.
 				err = p.records.requireKeyType(ctx, e, read.Options{})
 			}

@@ -13,6 +13,7 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/feed"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
+	"github.com/nuvola-fleet/ledger/internal/format/recordvalue"
 	"github.com/nuvola-fleet/ledger/internal/format/tree"
 	"github.com/nuvola-fleet/ledger/internal/read"
 	"github.com/nuvola-fleet/ledger/tuple"
@@ -70,7 +71,9 @@ func (c *collection[K, V]) findRecord(change Change) (record Record[K, V], found
 }
 
 func (c *collection[K, V]) decodeChange(version tree.Entry) (Record[K, V], error) {
-	return c.decodeListedRecord(version, getPosition(c.Layout, version.Key))
+	record, err := c.decodeRecord(version)
+	record.Position = getPosition(c.Layout, version.Key)
+	return record, err
 }
 
 func (c *collection[K, V]) followChanges(ctx context.Context, db *ledger.DB, query Query, options ledger.FeedOptions) iter.Seq2[ledger.FeedBatch[Record[K, V]], error] {
@@ -158,6 +161,15 @@ func exportGap(gap feed.Gap) ledger.FeedGap {
 	return exported
 }
 
+// escapeChange is collection.escapeValue for a version of any collection.
+func escapeChange(ctx context.Context, e *engine.Engine, version *tree.Entry) error {
+	if !recordvalue.HasEnvelope(version.Value) {
+		return nil
+	}
+	c, _, _ := findCollection(version.Key)
+	return c.escapeValue(ctx, e, version)
+}
+
 // checkUndecodableVersion returns nil if a feed may report a gap in place of version, for which decode has returned decodeErr.
 // The record must have been deleted, or replaced by a value that decodes. Otherwise the program may be outdated, and must not skip it.
 func checkUndecodableVersion[T any](ctx context.Context, e *engine.Engine, version tree.Entry, decodeErr error, options ledger.FeedOptions, decode func(tree.Entry) (T, error)) error {
@@ -169,7 +181,7 @@ func checkUndecodableVersion[T any](ctx context.Context, e *engine.Engine, versi
 		return err
 	}
 	current, err := e.GetReader().GetEntry(ctx, version.Key, state)
-	if err != nil || current.IsTombstone() {
+	if err = cmp.Or(err, escapeChange(ctx, e, &current)); err != nil || current.IsTombstone() {
 		return err
 	}
 	if _, err := decode(current); err != nil {
@@ -193,6 +205,9 @@ func followSelection[T any](
 		err := feed.FollowChanges(ctx, e.GetReader(), selection, feed.Options[ledger.Timestamp](options), func(batch feed.Batch) bool {
 			exported := ledger.FeedBatch[T]{Changes: make([]T, 0, len(batch.Changes)), Checkpoint: ledger.Timestamp(batch.Checkpoint), Cursor: batch.Cursor}
 			for _, version := range batch.Changes {
+				if decodeErr = escapeChange(ctx, e, &version); decodeErr != nil {
+					return false
+				}
 				change, err := decode(version)
 				if err == nil {
 					exported.Changes = append(exported.Changes, change)

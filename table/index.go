@@ -144,7 +144,7 @@ func (x *UniqueIndex[I, K, V]) getRecord(state *indexing.RunState, value I) (_ R
 	if len(records) == 0 {
 		return Record[K, V]{}, fmt.Errorf("%w: value %v in %v", ledger.ErrNotFound, catalog.DescribeKey(encoded), x.index)
 	}
-	return x.records.decodeListedRecord(records[0], getPosition(index.Layout, index.Prefix+encoded))
+	return x.records.decodeListedRecord(state.Context, state.Engine, records[0], getPosition(index.Layout, index.Prefix+encoded))
 }
 
 // LoadRecord is GetRecord in a transaction of its own.

@@ -61,7 +61,7 @@ func (l listing[K, V]) getPage(run *engine.Run, query Query) ([]Record[K, V], er
 	if err != nil {
 		return nil, err
 	}
-	return l.decodeRecords(l.records.Layout, entries, entries)
+	return l.decodeRecords(run.Context, run.Engine, l.records.Layout, entries, entries)
 }
 
 func (l listing[K, V]) readIndex(state *indexing.RunState, query Query) ([]Record[K, V], error) {
@@ -77,14 +77,14 @@ func (l listing[K, V]) readIndex(state *indexing.RunState, query Query) ([]Recor
 	if err != nil {
 		return nil, err
 	}
-	return l.decodeRecords(index.Layout, entries, versions)
+	return l.decodeRecords(state.Context, state.Engine, index.Layout, entries, versions)
 }
 
 // decodeRecords decodes versions, each of which the entry at the same index in listed has led to.
-func (l listing[K, V]) decodeRecords(listedLayout catalog.Layout, listed, versions []tree.Entry) (records []Record[K, V], err error) {
+func (l listing[K, V]) decodeRecords(ctx context.Context, e *engine.Engine, listedLayout catalog.Layout, listed, versions []tree.Entry) (records []Record[K, V], err error) {
 	records = make([]Record[K, V], len(versions))
 	for index, version := range versions {
-		if records[index], err = l.records.decodeListedRecord(l.records.restoreAppendCommit(version), getListedPosition(listedLayout, &listed[index])); err != nil {
+		if records[index], err = l.records.decodeListedRecord(ctx, e, l.records.restoreAppendCommit(version), getListedPosition(listedLayout, &listed[index])); err != nil {
 			return nil, err
 		}
 	}
@@ -220,7 +220,7 @@ func (l listing[K, V]) ListPage(ctx context.Context, db *ledger.DB, query Query,
 			if err != nil {
 				return err
 			}
-			if page.Records, err = l.decodeRecords(r.layout, listed.Entries, versions); err == nil {
+			if page.Records, err = l.decodeRecords(ctx, e, r.layout, listed.Entries, versions); err == nil {
 				page.Cursor = listed.Cursor
 			}
 			return err
@@ -269,7 +269,7 @@ func (l listing[K, V]) ScanRecords(ctx context.Context, db *ledger.DB, query Que
 				r.options.Fences = nil
 			}
 			err := r.visitRecords(ctx, e, func(listed, version tree.Entry) (bool, error) {
-				record, err := l.records.decodeListedRecord(l.records.restoreAppendCommit(version), getListedPosition(r.layout, &listed))
+				record, err := l.records.decodeListedRecord(ctx, e, l.records.restoreAppendCommit(version), getListedPosition(r.layout, &listed))
 				hasYielded = true
 				return err == nil && yield(record), err
 			})

@@ -31,6 +31,8 @@ type Cache struct {
 	initialization sync.Once
 	// checkpoint is that at which Newest was last read, in a standby.
 	checkpoint atomicmax.Uint64
+	// legacyTimestamp is Catalog.LegacyTimestamp, once that is final.
+	legacyTimestamp atomic.Pointer[uint64]
 }
 
 func GetCatalogCache(e *engine.Engine) *Cache {

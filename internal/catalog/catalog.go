@@ -36,6 +36,8 @@ type Catalog struct {
 	ErasedIndexIDs    []uint64 `json:"erased_index_ids,omitempty"`
 	// DroppedTables names the last dropped tables, which only a write registers. Version 0.4 clears it when it changes the catalog.
 	DroppedTables []string `json:"dropped_tables,omitempty"`
+	// LegacyTimestamp is at or above every commit from before format 3, and below every one with an envelope. It is 0 if version 0.5 has finalized that format.
+	LegacyTimestamp uint64 `json:"legacy_timestamp,omitempty"`
 
 	// Timestamp is that of the commit of this version. Writes that use the version
 	// commit above it, so that a snapshot, and an export of it, has their schema.

@@ -54,7 +54,7 @@ func (s *RunState) checkIndexFunction(added catalog.IndexEntry) error {
 		if err != nil {
 			return sampleResult{}, err
 		}
-		return compareRecords(s.Context, index, session.GetEntries, keys, entries)
+		return compareRecords(s.Context, s.Engine, index, session.GetEntries, keys, entries)
 	})
 	if errors.Is(err, ledger.ErrCorrupt) {
 		return nil // The write itself may need no damaged node. The next one tries again.
@@ -62,7 +62,7 @@ func (s *RunState) checkIndexFunction(added catalog.IndexEntry) error {
 	if err != nil {
 		return err
 	}
-	confirmed, err := compareRecords(s.Context, index, s.Transaction.GetStoredEntries, sample.keys, sample.entries)
+	confirmed, err := compareRecords(s.Context, s.Engine, index, s.Transaction.GetStoredEntries, sample.keys, sample.entries)
 	if err != nil {
 		return err
 	}
@@ -77,7 +77,9 @@ func (s *RunState) checkIndexFunction(added catalog.IndexEntry) error {
 
 // compareRecords selects those of keys whose record has other stored values in x than its function returns.
 // The stored values are those of its manifest, and of its sampledEntries that still exist.
-func compareRecords(ctx context.Context, x *catalog.BoundIndex, getEntries func(context.Context, ...string) ([]tree.Entry, error), keys []string, sampledEntries map[string][]catalog.IndexEntry,
+func compareRecords(
+	ctx context.Context, e *engine.Engine, x *catalog.BoundIndex, getEntries func(context.Context, ...string) ([]tree.Entry, error),
+	keys []string, sampledEntries map[string][]catalog.IndexEntry,
 ) (sampleResult, error) {
 	result := sampleResult{entries: sampledEntries, isConclusive: len(keys) == 0}
 	if len(keys) == 0 {
@@ -90,7 +92,7 @@ func compareRecords(ctx context.Context, x *catalog.BoundIndex, getEntries func(
 	versions, err := getEntries(ctx, readKeys...)
 	if errors.Is(err, ledger.ErrCorrupt) { // A damaged record says nothing about the function, and must not stop the writes of others.
 		for index := 0; index < len(keys) && len(keys) > 1; index++ {
-			single, err := compareRecords(ctx, x, getEntries, keys[index:index+1], sampledEntries)
+			single, err := compareRecords(ctx, e, x, getEntries, keys[index:index+1], sampledEntries)
 			if err != nil || len(single.keys) > 0 {
 				return single, err
 			}
@@ -104,6 +106,9 @@ func compareRecords(ctx context.Context, x *catalog.BoundIndex, getEntries func(
 	getVersion := func(key string) tree.Entry { return versions[slices.Index(readKeys, key)] }
 	for _, key := range keys {
 		record := catalog.StoredRecord{Entry: getVersion(key)}
+		if err := catalog.EscapeLegacyValue(ctx, e, &record.Entry); err != nil {
+			return result, err
+		}
 		computed, err := x.Table.ComputeEntries([]*catalog.BoundIndex{x}, record.Entry)
 		if err != nil || record.IsTombstone() || record.SetManifest(getVersion(key+catalog.ManifestSuffix)) != nil {
 			continue // It says nothing about the function.

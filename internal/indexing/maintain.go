@@ -168,6 +168,9 @@ func (s *RunState) readOldRecords(changes []*recordChange) (err error) {
 		return nil
 	}
 	records, err := catalog.ReadStoredRecords(s.Context, s.Transaction, keys, func(position int) bool { return s.ChangesByKey[keys[position]].bound.HasManifests })
+	if err == nil {
+		err = catalog.EscapeLegacyValues(s.Context, s.Engine, records)
+	}
 	for position, record := range records {
 		s.ChangesByKey[keys[position]].old = record
 	}
@@ -182,7 +185,9 @@ func (s *RunState) requireReadableValue(change *recordChange) error {
 	if err := catalog.RequireFormat(s.Context, s.Engine, codec.Format3); err != nil {
 		return fmt.Errorf("store a schema version in table %q: %w", change.table.Name, err)
 	}
-	return nil
+	timestamp, err := catalog.LoadLegacyTimestamp(s.Context, s.Engine)
+	s.Transaction.RequireCommitAfter(timestamp)
+	return err
 }
 
 // writeEntries replaces the entries of every changed record. Only a unique

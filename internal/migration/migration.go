@@ -9,6 +9,7 @@ import (
 	"context"
 	"fmt"
 
+	"github.com/nuvola-fleet/ledger/internal/catalog"
 	"github.com/nuvola-fleet/ledger/internal/engine"
 	"github.com/nuvola-fleet/ledger/internal/format/codec"
 	"github.com/nuvola-fleet/ledger/internal/jobs/schema"
@@ -37,6 +38,7 @@ var steps = []step{
 	{everyFormat, directory.StageMigrating, "rewrite the merged heads", (*upgrade).rewriteMergedHeads},
 	{everyFormat, directory.StageMigrating, "resolve the earlier intents", (*upgrade).resolveEarlierIntents},
 	{codec.Format3, directory.StageMigrating, "add the floor of a restore by version 0.1", (*upgrade).addRestoreFloor},
+	{codec.Format3, directory.StageMigrating, "record the last timestamp without schema versions", (*upgrade).storeLegacyTimestamp},
 	{everyFormat, directory.StageActivating, "raise the format fence", (*upgrade).raiseFormatFence},
 	{codec.Format4, directory.StageActivating, "erase the values of dropped indexes", (*upgrade).scrubManifests},
 }
@@ -99,6 +101,10 @@ func (u *upgrade) advanceStage(ctx context.Context, progress directory.Upgrade) 
 
 func (u *upgrade) scrubManifests(ctx context.Context) error {
 	return schema.ScrubAllManifests(ctx, u.engine)
+}
+
+func (u *upgrade) storeLegacyTimestamp(ctx context.Context) error {
+	return catalog.StoreLegacyTimestamp(ctx, u.engine)
 }
 
 // runStep calls run with the instance's timeout, and again after a retryable error.

@@ -143,6 +143,9 @@ func (s *sweeper) selectDueRecords(run *engine.Run, records []tree.Entry) (due [
 // isRecordDue computes the time from the version that the transaction has read, so a renewal since the listing keeps the record.
 func (s *sweeper) isRecordDue(state *indexing.RunState, record tree.Entry) (bool, error) {
 	index, err := state.BindIndex(s.index)
+	if err == nil {
+		err = catalog.EscapeLegacyValue(state.Context, s.engine, &record)
+	}
 	if err != nil {
 		return false, err
 	}

@@ -175,7 +175,7 @@ func (b backfill) readRecords(ctx context.Context, t *txn.Transaction, keys []st
 			}
 		}
 	}
-	return records, nil
+	return records, catalog.EscapeLegacyValues(ctx, b.engine, records)
 }
 
 func (b backfill) writeEntries(ctx context.Context, t *txn.Transaction, keys []string, readsEntries bool) (duplicates []tabletype.Duplicate, err error) {

@@ -60,6 +60,9 @@ func (v *Verification) verifySnapshot(ctx context.Context, selected []*catalog.B
 		}
 	}
 	err := v.visitRecords(ctx, func(records []catalog.StoredRecord) error {
+		if err := catalog.EscapeLegacyValues(ctx, v.Engine, records); err != nil {
+			return err
+		}
 		for _, check := range checks {
 			if err := check.addRecords(records); err != nil {
 				return err
@@ -74,7 +77,7 @@ func (v *Verification) verifySnapshot(ctx context.Context, selected []*catalog.B
 					return v.getEntries(ctx, index.ListRecordKeys(entries))
 				},
 				func(entries, records []tree.Entry) (bool, error) {
-					return true, v.verifyEntries(index, entries, records)
+					return true, v.verifyEntries(ctx, index, entries, records)
 				})
 		}
 	}
@@ -185,11 +188,14 @@ func (v *Verification) verifyRecords(ctx context.Context, indexes []*catalog.Bou
 }
 
 // verifyEntries checks that the records that entries name need them.
-func (v *Verification) verifyEntries(index *catalog.BoundIndex, entries, records []tree.Entry) error {
+func (v *Verification) verifyEntries(ctx context.Context, index *catalog.BoundIndex, entries, records []tree.Entry) error {
 	v.Report.EntryCount += uint64(len(entries))
 	isComputed, isExpected := map[string]bool{}, map[catalog.IndexEntry]bool{}
 	for position, record := range records {
 		if !isComputed[record.Key] {
+			if err := catalog.EscapeLegacyValue(ctx, v.Engine, &record); err != nil {
+				return err
+			}
 			expected, err := v.Table.ComputeEntries([]*catalog.BoundIndex{index}, record)
 			if err != nil {
 				return err

@@ -80,6 +80,9 @@ func rewriteAffectedRecords(ctx context.Context, e *engine.Engine, index *catalo
 	return index.Table.VisitPages(ctx, e, nil, read.Scan{Keys: index.Table.GetAllKeys()}, func(page []tree.Entry) (bool, error) {
 		var keys []string
 		for _, record := range page {
+			if err := catalog.EscapeLegacyValue(ctx, e, &record); err != nil {
+				return false, err
+			}
 			if !slices.Equal(computeValues(index, record), computeValues(former, record)) {
 				keys = append(keys, strings.Clone(record.Key))
 			}
@@ -93,6 +96,9 @@ func rewriteAffectedRecords(ctx context.Context, e *engine.Engine, index *catalo
 func rewriteRecords(ctx context.Context, e *engine.Engine, index *catalog.BoundIndex, keys []string) error {
 	_, err := jobs.CommitTransaction(ctx, e, func(run *engine.Run) error {
 		records, err := catalog.ReadStoredRecords(run.Context, run.Transaction, keys, func(int) bool { return true })
+		if err == nil {
+			err = catalog.EscapeLegacyValues(run.Context, e, records)
+		}
 		for _, record := range records {
 			position := record.Manifest.FindSection(index)
 			if !record.IsTombstone() && (position < 0 || !slices.Equal(record.Manifest[position].Values, computeValues(index, record.Entry))) {

@@ -263,7 +263,10 @@ func (s *ParentSnapshot) visitRecords(ctx context.Context, keys keyrange.Range, 
 func (s *ParentSnapshot) addIndexValues(ctx context.Context, entry tree.Entry, encodedManifest string, endTimestamp uint64) (ParentRecord, error) {
 	record := ParentRecord{Entry: entry}
 	table, err := s.Finder.FindTable(entry.Key)
-	if table == nil || entry.IsTombstone() || s.declared[table.Name] != nil {
+	if table != nil {
+		err = catalog.EscapeLegacyValue(ctx, s.Engine, &record.Entry)
+	}
+	if err != nil || table == nil || entry.IsTombstone() || s.declared[table.Name] != nil {
 		return record, err
 	}
 	m, err := catalog.DecodeManifest(encodedManifest)
