@@ -9,6 +9,7 @@ import (
 	"github.com/nuvola-fleet/ledger"
 	"github.com/nuvola-fleet/ledger/internal/catalog"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
+	"github.com/nuvola-fleet/ledger/internal/format/indexfield"
 	"github.com/nuvola-fleet/ledger/internal/format/tree"
 	"github.com/nuvola-fleet/ledger/internal/indexing"
 	"github.com/nuvola-fleet/ledger/internal/jobs/schema"
@@ -37,7 +38,7 @@ func NewTableWithCodec[K, V any](name string, codec Codec[V], options ...Option)
 	t := &Table[K, V]{pointReads: pointReads[K, V]{records}, listing: newListing(records)}
 	t.declaration = catalog.NewTableDeclaration(records.Layout, records.name, records.keys.GetElementTypes())
 	t.declaration.ComputeValues, t.declaration.BuildIndexIfEmpty = t.computeValues, schema.BuildIndexIfEmpty
-	records.table = t.declaration
+	t.declaration.Float64Positions, records.table = indexfield.ListFloat64Positions(reflect.TypeFor[K]()), t.declaration
 	if mayHaveUnknownFields(reflect.TypeFor[V]()) || records.options.schemaVersion != 0 {
 		t.declaration.Values = newValueSchema(codec)
 		t.declaration.Values.Version, t.declaration.Values.Changes = records.options.schemaVersion, records.options.schemaChanges

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"strconv"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -122,8 +123,11 @@ type tableOperationLine struct {
 	Max         json.Number `json:"max"`
 }
 
-// CheckNullField refuses a null condition, which would otherwise make the write unconditional.
+// CheckNullField refuses a null condition, which would otherwise make the write unconditional, and a null value, which tools write for a missing one.
 func (*tableOperationLine) CheckNullField(name string) error {
+	if strings.EqualFold(name, "value") {
+		return fmt.Errorf(`field %q is null; to store that, give "value_text":"null"`, name)
+	}
 	return refuseNullField(name, "if_timestamp", "min", "max")
 }
 

@@ -40,6 +40,8 @@ func writePlans() {
 	_, firstErr := db.RunTransaction(ctx, func(tx *ledger.Tx) error {
 		plans.InsertRecord(tx, planKey{0.1, 0.2}, "Basic")
 		plans.InsertRecord(tx, planKey{0.3, 0.2}, "Retired")
+		table.NewTable[float64, string]("samples").InsertRecord(tx, 1234567.125, "first")
+		table.NewCounter[float64]("buckets").AddValue(tx, 1800000128, 1)
 		users.InsertRecord(tx, 0, user{"root@acme.test", 1})
 		table.NewLog[string, string]("events").AppendRecord(tx, "acme", "created")
 		table.NewCounter[string]("credits").AddValue(tx, "acme", 1)

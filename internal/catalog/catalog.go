@@ -60,6 +60,8 @@ type StoredTable struct {
 	Dropped []DroppedIndex `json:"dropped,omitempty"`
 	// SchemaVersion is the highest schema version of a record.
 	SchemaVersion uint64 `json:"schema_version,omitempty"`
+	// Float64Positions has the elements of the key that a writer has declared as float64.
+	Float64Positions []int `json:"float64_positions,omitempty"`
 	// DropVersion, if set, is the version of the catalog in which DropTable began.
 	DropVersion uint64 `json:"drop_version,omitempty"`
 	// StaleManifestVersion, if set, is the version that has removed an index whose values the manifests still have.
@@ -122,7 +124,7 @@ func (t *StoredTable) FindIndex(name string) *StoredIndex {
 }
 
 func (c *Catalog) AddTable(d *TableDeclaration) {
-	table := &StoredTable{KeyType: d.KeyType}
+	table := &StoredTable{KeyType: d.KeyType, Float64Positions: d.Float64Positions}
 	if d.Values != nil {
 		table.SchemaVersion = d.Values.Version
 	}

@@ -143,6 +143,8 @@ func (d *IndexDeclaration) ListSignatures() []string {
 type TableDeclaration struct {
 	Layout
 	Name, KeyType string
+	// Float64Positions has the elements of the key that are float64. KeyType does not tell those from float32.
+	Float64Positions []int
 	// ComputeValues returns the encoded values of a record for each of indexes, which are function indexes.
 	ComputeValues func(record tree.Entry, indexes []*BoundIndex) ([][]string, error)
 	// HasCopiedValues means that ComputeValues returns the values of an export or an earlier state, and calls no function.

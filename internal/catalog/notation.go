@@ -8,15 +8,16 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/engine"
 )
 
-// The catalog records what a writer without the table's Go type needs to know of it: StoredTable.SchemaVersion and
-// StoredIndex.Decoders. Version 0.5 drops both when it changes the catalog, so each write restores what is missing.
+// The catalog records what a writer without the table's Go type needs to know of it: StoredTable.SchemaVersion,
+// StoredTable.Float64Positions and StoredIndex.Decoders. Version 0.5 drops them when it changes the catalog, so each write restores what is missing.
 
-// RecordNotation returns when the catalog has schemaVersion, or a higher one, and the decoders of d's indexes.
+// RecordNotation returns when the catalog has schemaVersion, or a higher one, and what d knows of its keys and indexes.
 func RecordNotation(ctx context.Context, e *engine.Engine, d *TableDeclaration, schemaVersion uint64) error {
 	cache := GetCatalogCache(e)
 	isRecorded := func(c *Catalog) bool {
 		table, err := c.GetTable(d) // After a drop, the fence refuses the write.
-		return err != nil || table.SchemaVersion >= schemaVersion && !slices.ContainsFunc(d.GetIndexes(), table.lacksDecoders)
+		return err != nil || table.SchemaVersion >= schemaVersion && !slices.ContainsFunc(d.GetIndexes(), table.lacksDecoders) &&
+			!slices.ContainsFunc(d.Float64Positions, func(position int) bool { return !slices.Contains(table.Float64Positions, position) })
 	}
 	if isRecorded(cache.Newest.Load()) {
 		return nil
@@ -34,6 +35,7 @@ func RecordNotation(ctx context.Context, e *engine.Engine, d *TableDeclaration, 
 		}
 		table := c.Tables[d.Name]
 		table.SchemaVersion = max(table.SchemaVersion, schemaVersion)
+		table.Float64Positions = slices.Compact(slices.Sorted(slices.Values(slices.Concat(table.Float64Positions, d.Float64Positions))))
 		for _, index := range d.GetIndexes() {
 			if table.lacksDecoders(index) {
 				table.FindIndex(index.Name).Decoders = index.Fields.GetDecoders()

@@ -37,6 +37,16 @@ func listElements(keyType reflect.Type, path string) (elements []element) {
 	return elements
 }
 
+// ListFloat64Positions returns the positions of the float64 elements of keyType.
+func ListFloat64Positions(keyType reflect.Type) (positions []int) {
+	for position, e := range listElements(keyType, "") {
+		if e.goType.Kind() == reflect.Float64 {
+			positions = append(positions, position)
+		}
+	}
+	return positions
+}
+
 // describeType returns the tuple element type of goType, or "" if it has none, and its Field.size.
 func describeType(goType reflect.Type) (elementType string, size int) {
 	encoded, err := tuple.EncodeTuple(tuple.Tuple{reflect.Zero(goType).Interface()})
