@@ -90,6 +90,11 @@ func checkFixture(t *testing.T, version int) {
 	}
 	if version == 1 {
 		export = strings.NewReplacer(`"version":2`, `"version":1`, `,"legacy":true`, "").Replace(export)
+		// Its export follows the upgrade, which adds exactly one version: that of the catalog with its legacy timestamp.
+		export = regexp.MustCompile(`(?m)^\{"namespace":"table","key":"a",.*"legacy_timestamp\\":946684800000002\}.*\n`).ReplaceAllString(export, "")
+		export = strings.Replace(export, `"record_count":164`, `"record_count":163`, 1)
+		timestampPattern := regexp.MustCompile(`"timestamp":\d+`) // The first is that of the export, which includes that commit.
+		export = strings.Replace(export, timestampPattern.FindString(export), timestampPattern.FindString(expected), 1)
 	}
 	if export != expected {
 		t.Errorf("the export is\n%s, expected\n%s", export, expected)
