@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/nuvola-fleet/ledger/table"
 )
@@ -32,8 +33,38 @@ func (c EncryptingCodec[V]) DecodeValue(data []byte) (value V, err error) {
 	if err != nil {
 		return value, fmt.Errorf("key version %d: %w", data[1], err)
 	}
+	// Ledger cannot keep the fields of a newer release, because it cannot read them.
 	decoder := json.NewDecoder(bytes.NewReader(plaintext))
-	decoder.DisallowUnknownFields() // Ledger cannot keep the fields of a newer release, because it cannot read them.
-	err = decoder.Decode(&value)
-	return value, err
+	decoder.DisallowUnknownFields()
+	if err := decoder.Decode(&value); err != nil {
+		return value, err
+	}
+	// That option does not apply inside a type with UnmarshalJSON.
+	known, err := json.Marshal(&value)
+	var storedMembers, knownMembers any
+	if err := errors.Join(err, json.Unmarshal(plaintext, &storedMembers), json.Unmarshal(known, &knownMembers)); err != nil {
+		return value, err
+	}
+	if !hasAllMembers(knownMembers, storedMembers) {
+		return value, errors.New("the value has a field or an element that its type lacks")
+	}
+	return value, nil
+}
+
+// hasAllMembers reports whether known has each member and element of stored, other than omitted zero values.
+func hasAllMembers(known, stored any) bool {
+	switch stored := stored.(type) {
+	case map[string]any:
+		members, _ := known.(map[string]any)
+		for name, member := range stored {
+			if !hasAllMembers(members[name], member) {
+				return false
+			}
+		}
+		return true
+	case []any:
+		elements, _ := known.([]any)
+		return slices.EqualFunc(elements, stored, hasAllMembers)
+	}
+	return known != nil || slices.Contains([]any{nil, false, 0.0, ""}, stored)
 }

@@ -1,0 +1,43 @@
+package recipes_test
+
+import (
+	"crypto/aes"
+	"crypto/cipher"
+	"encoding/json"
+	"testing"
+
+	"github.com/nuvola-fleet/ledger/examples/recipes"
+)
+
+// endpoint supplies a default in decoding.
+type endpoint struct {
+	Port int
+	Host string `json:",omitempty"`
+}
+
+func (e *endpoint) UnmarshalJSON(data []byte) error {
+	type fields endpoint
+	e.Port = 443
+	return json.Unmarshal(data, (*fields)(e))
+}
+
+func TestEncryptingCodecRefusesFieldInsideOwnDecoder(t *testing.T) {
+	block, err := aes.NewCipher(make([]byte, 32))
+	if err != nil {
+		t.Fatal(err)
+	}
+	key, err := cipher.NewGCMWithRandomNonce(block)
+	if err != nil {
+		t.Fatal(err)
+	}
+	keys := map[byte]cipher.AEAD{0: key}
+	for stored, isRefused := range map[string]bool{`[{}]`: false, `[{"Host":"","Port":1}]`: false, `[{"Port":1,"ClientKey":"k"}]`: true, `[{"Options":{"a":[1]}}]`: true} {
+		data, err := recipes.EncryptingCodec[json.RawMessage]{Keys: keys}.EncodeValue(json.RawMessage(stored))
+		if err != nil {
+			t.Fatal(err)
+		}
+		if _, err := (recipes.EncryptingCodec[[]endpoint]{Keys: keys}).DecodeValue(data); (err != nil) != isRefused {
+			t.Errorf("stored=%s err=%v, expected isRefused=%t", stored, err, isRefused)
+		}
+	}
+}
