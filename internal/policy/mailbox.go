@@ -49,15 +49,18 @@ func GetReplyPollInterval(age, minInterval time.Duration) time.Duration {
 // GetAdmittedShare returns the share of the new transactions, with remaining until their deadlines, that may use a mailbox whose calls
 // take callTime. Without a queue most take less than usualTime. Each caller draws by itself, so the load settles where the share matches the capacity.
 func GetAdmittedShare(callTime, usualTime, remaining time.Duration) float64 {
-	const requiredCallCount, sheddingRange = 3, 0.75
-	switch excess := float64(callTime)/float64(max(usualTime*4/3, time.Duration(SlotMemory))) - 1; {
-	case excess <= 0:
-		return 1
-	case remaining < requiredCallCount*callTime:
-		return 0
-	default:
-		return max(1-excess/sheddingRange, 0)
+	const sheddingRange = 0.75
+	if callTime > usualTime && remaining < usualTime+EstimateMailboxCallTime(callTime, usualTime) {
+		return 0 // Its Commit would be refused after its Prewrite.
 	}
+	excess := float64(callTime)/float64(max(usualTime*4/3, time.Duration(SlotMemory))) - 1
+	return min(max(1-excess/sheddingRange, 0), 1)
+}
+
+// EstimateMailboxCallTime returns the time within which nearly all calls have a reply if their mean is callTime. The mean without a
+// queue is about half of usualTime. What exceeds that is a wait, which varies widely and may still be growing.
+func EstimateMailboxCallTime(callTime, usualTime time.Duration) time.Duration {
+	return usualTime + 3*max(callTime-usualTime/2, 0)
 }
 
 // GetOwnerStallTimeout returns how long a head that names slotCount slots must stay unchanged before their senders write it themselves.

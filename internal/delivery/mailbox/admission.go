@@ -23,7 +23,7 @@ func (s *Service) getUsualCallTime() time.Duration {
 // EstimateCallTime returns the time within which most calls to the head at start have a reply.
 func (s *Service) EstimateCallTime(start string) time.Duration {
 	known, _ := s.statuses.Get(start)
-	return max(s.getUsualCallTime(), 2*known.callTime)
+	return policy.EstimateMailboxCallTime(known.callTime, s.getUsualCallTime())
 }
 
 // AdmitTransaction returns overload.ErrShed if the mailbox of the head at start has no capacity for a transaction that has sent nothing.

@@ -89,7 +89,7 @@ func (s *Service) PollSlots(h *head.Contents) {
 }
 
 func (r *reader) startPollingLocked(slotCount uint64, duration policy.Timeout) {
-	until := time.Now().Add(r.store.GetDelay(duration))
+	until := time.Now().Add(duration.GetDuration(r.getSlotRoundTrip()))
 	for index := range slotCount {
 		if r.pollUntil[index].IsZero() {
 			r.polledCount++
@@ -103,7 +103,7 @@ func (r *reader) startPollingLocked(slotCount uint64, duration policy.Timeout) {
 
 // removeServerLocked ends the polls for calls. Those for requests last for policy.SlotMemory, as after PollSlots.
 func (r *reader) removeServerLocked() {
-	until := time.Now().Add(r.store.GetDelay(policy.SlotMemory))
+	until := time.Now().Add(policy.SlotMemory.GetDuration(r.getSlotRoundTrip()))
 	r.server = nil
 	for index := range r.pollUntil {
 		if r.pollUntil[index].After(until) {
@@ -112,15 +112,19 @@ func (r *reader) removeServerLocked() {
 	}
 }
 
-// getSlotCountLocked follows the usual round trip. The slowest PUTs of an owner are those of its head, and say nothing about the slots.
+// getSlotRoundTrip is GetSlowRoundTrip for small objects. The slowest PUTs of an owner are those of its head.
+func (r *reader) getSlotRoundTrip() time.Duration {
+	return min(r.store.GetSlowRoundTrip(), 2*r.store.GetRoundTrip())
+}
+
 func (r *reader) getSlotCountLocked() uint64 {
-	return policy.GetSlotCount(r.getPostRateLocked(), min(r.store.GetSlowRoundTrip(), 2*r.store.GetRoundTrip()))
+	return policy.GetSlotCount(r.getPostRateLocked(), r.getSlotRoundTrip())
 }
 
 // getRateWindowLocked is longer with a server, so that ServerOptions.PostRate lasts until the callers have found the mailbox open.
 func (r *reader) getRateWindowLocked() float64 {
 	if r.server != nil {
-		return r.store.GetDelay(policy.MailboxTimeout).Seconds() / 2
+		return policy.MailboxTimeout.GetDuration(r.getSlotRoundTrip()).Seconds() / 2
 	}
 	return r.store.GetDelay(policy.SlotMemory).Seconds() / 2
 }
