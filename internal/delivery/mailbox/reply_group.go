@@ -91,7 +91,9 @@ func (g *replyGroup) writeObject(ctx context.Context, completeObject func(contex
 	if g.ctx.Err() == nil {
 		g.Telemetry.ReportFailure(ctx, "write mailbox", err)
 	}
-	g.eTag = current.ETag
+	if g.eTag = current.ETag; !isStored {
+		g.pollSlotsOf(decodeReplyObject(current.Body))
+	}
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	for isStored && len(g.storedAt) < len(next.replies) {

@@ -11,6 +11,9 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/policy"
 )
 
+// slotUseTime is for how long a caller's cached status may include a slot, and the slot keep its call.
+const slotUseTime = policy.MailboxTimeout + policy.SlotMemory
+
 // Owner answers the calls to one mailbox.
 type Owner interface {
 	// ShouldServe reports whether the mailbox stays open, idleTime after its last call.
@@ -77,12 +80,23 @@ func (v *server) addStatus(ctx context.Context, next *replyObject, isOpen bool) 
 	if isOpen {
 		v.updateReader(Address{Start: v.start}, func(r *reader) {
 			next.slotCount = min(r.getSlotCountLocked(), getMaxSlotCount(v.isGrouped))
-			r.startPollingLocked(next.slotCount, policy.MailboxTimeout+policy.SlotMemory) // A caller's cached status may include a slot for that long.
+			r.startPollingLocked(next.slotCount, slotUseTime)
 		})
 	}
 	view, err := v.owner.EncodeView(ctx)
 	next.view, next.callTime = string(view), v.getCallTime()
 	return err
+}
+
+// pollSlotsOf follows a lost race with another owner, whose callers may use more slots than this one names.
+func (v *server) pollSlotsOf(other replyObject) {
+	if v.isWithin(policy.MailboxTimeout, other.writtenAt, v.store.GetConvergentMicros()) {
+		v.updateReader(Address{Start: v.start}, func(r *reader) {
+			if r.server == v {
+				r.startPollingLocked(min(other.slotCount, policy.MaxGroupedSlotCount), slotUseTime)
+			}
+		})
+	}
 }
 
 func (v *server) getCallTime() time.Duration {

@@ -1,10 +1,12 @@
 package scenario_test
 
 import (
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/nuvola-fleet/ledger"
+	"github.com/nuvola-fleet/ledger/internal/format/codec"
 	"github.com/nuvola-fleet/ledger/internal/lab/scenario"
 	"github.com/nuvola-fleet/ledger/internal/policy"
 )
@@ -45,4 +47,22 @@ func TestSenderDoesNotRaceOwnerWithSlowPuts(t *testing.T) {
 		requireEqual(c.t, "PUTs of the head by the sender", len(writer.GetRequests(matchHeadPut)), 0)
 		stopLoops()
 	}, withCombining, withFixedLayout)
+}
+
+// Version 0.5 takes a reply object with further fields for a closed mailbox.
+func TestMailboxHasEncodingOfItsHeadsFormat(t *testing.T) {
+	for name, options := range map[string][]ledger.Option{"format3": {withFormat3}, "format4": nil} {
+		t.Run(name, func(t *testing.T) {
+			runCutScenario(t, func(f *cutFleet) {
+				f.caller.commitValues("a/value=1")
+				f.caller.requireEvent("owner:mailbox_call")
+				puts := f.owner.GetRequests(func(r scenario.Request) bool { return matchPut(r) && strings.HasSuffix(r.Name, "/replies") })
+				d, err := codec.OpenEnvelope(codec.KindMailboxReplies, puts[len(puts)-1].Body)
+				requireNoError(f.t, err)
+				_, _, _, _ = d.GetUint(), d.GetUint(), d.GetUint(), d.GetString()
+				codec.GetList(d, func(d *codec.Decoder) string { _, _ = d.GetUint(), d.GetBool(); return d.GetString() })
+				requireEqual(f.t, "has further fields", d.GetRemainingSize() > 0, name == "format4")
+			}, options...)
+		})
+	}
 }

@@ -29,7 +29,7 @@ type cutFleet struct {
 }
 
 // runCutScenario runs script once the mailboxes are open. The key "b/taken" is in a tree.
-func runCutScenario(t *testing.T, script func(f *cutFleet)) {
+func runCutScenario(t *testing.T, script func(f *cutFleet), options ...ledger.Option) {
 	t.Helper()
 	runScenario(t, threePartitions, func(c *cluster) {
 		c.operator.commitValues("a/flushed=1", "b/taken=1")
@@ -53,7 +53,7 @@ func runCutScenario(t *testing.T, script func(f *cutFleet)) {
 		f.caller.ClearRequests()
 		script(f)
 		f.stopLoops()
-	}, withCombining, withFixedLayout)
+	}, append(options, withCombining, withFixedLayout)...)
 }
 
 func (f *cutFleet) setCut(isCut bool) {

@@ -1,0 +1,34 @@
+package mesh
+
+import (
+	"testing"
+	"time"
+
+	"github.com/nuvola-fleet/ledger/internal/placement"
+	"github.com/nuvola-fleet/ledger/internal/policy"
+)
+
+// The interval of the reports is 500 ms here, and grows with the fleet.
+func TestIsolatedOwnerNoticesFailoverWithinPlanInterval(t *testing.T) {
+	const maxRoundTrip = 80 * time.Millisecond
+	runFleet(t, 0, func(t *testing.T, f *testFleet) {
+		members, owners := f.startBusyFleet(8, 1)
+		for _, member := range members {
+			member.node.SetCut(true, true)
+		}
+		owner, others := f.separateMember(owners[0])
+		f.waitUntil("the owner is isolated", 10*time.Second, owner.IsIsolated)
+		getCount, minCount := f.assignmentGetCount.Load(), int64(10*time.Second/(policy.PlanInterval+maxRoundTrip))
+		if time.Sleep(10 * time.Second); f.assignmentGetCount.Load()-getCount < minCount {
+			t.Errorf("assignmentGetCount rose by %d in 10 s, expected at least %d", f.assignmentGetCount.Load()-getCount, minCount)
+		}
+		stored := NewStoredAssignment(owner.store, owner.names)
+		f.waitUntil("the failover is stored", time.Second, func() bool {
+			next := *owner.getTable().Assignment
+			next.Version, next.Units = next.Version+2, []placement.Unit{{ID: 0, Head: 0, Member: others[0].GetSelf()}}
+			isOwn, _ := stored.ReplaceAssignment(t.Context(), &next)
+			return isOwn
+		})
+		f.waitUntil("the owner has given up its head", policy.PlanInterval+2*maxRoundTrip, func() bool { return !owner.isOwnerFor(owner, 0) })
+	})
+}
