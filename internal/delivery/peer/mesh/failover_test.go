@@ -18,9 +18,9 @@ func TestIsolatedOwnerNoticesFailoverWithinPlanInterval(t *testing.T) {
 		}
 		owner, others := f.separateMember(owners[0])
 		f.waitUntil("the owner is isolated", 10*time.Second, owner.IsIsolated)
-		getCount, minCount := f.assignmentGetCount.Load(), int64(10*time.Second/(policy.PlanInterval+maxRoundTrip))
-		if time.Sleep(10 * time.Second); f.assignmentGetCount.Load()-getCount < minCount {
-			t.Errorf("assignmentGetCount rose by %d in 10 s, expected at least %d", f.assignmentGetCount.Load()-getCount, minCount)
+		getCount, minCount := owner.assignmentGetCount.Load(), int64(10*time.Second/(policy.PlanInterval+maxRoundTrip))
+		if time.Sleep(10 * time.Second); owner.assignmentGetCount.Load()-getCount < minCount {
+			t.Errorf("assignmentGetCount rose by %d in 10 s, expected at least %d", owner.assignmentGetCount.Load()-getCount, minCount)
 		}
 		stored := NewStoredAssignment(owner.store, owner.names)
 		f.waitUntil("the failover is stored", time.Second, func() bool {

@@ -57,6 +57,8 @@ type testInstance struct {
 	schedulingDelay, storeDelay, cpuPercentage atomic.Int64
 	// refusedPercentage of the store requests get objectstore.ErrThrottled.
 	refusedPercentage atomic.Int64
+	// assignmentGetCount is its part of that of the fleet.
+	assignmentGetCount atomic.Int64
 }
 
 func runFleet(t *testing.T, instanceCount int, test func(*testing.T, *testFleet)) {
@@ -170,6 +172,7 @@ func (i *testInstance) GetObject(ctx context.Context, name string, etag objectst
 	return sendDelayed(ctx, i, &i.fleet.getCount, func() (objectstore.Object, error) {
 		if name == i.names.GetAssignmentName() {
 			i.fleet.assignmentGetCount.Add(1)
+			i.assignmentGetCount.Add(1)
 		}
 		return i.fleet.store.GetObject(ctx, name, etag)
 	})
