@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"strings"
-	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -15,6 +14,7 @@ import (
 	"github.com/nuvola-fleet/ledger"
 	"github.com/nuvola-fleet/ledger/admin"
 	"github.com/nuvola-fleet/ledger/internal/lab/jobtest"
+	"github.com/nuvola-fleet/ledger/internal/lab/knownbug"
 	"github.com/nuvola-fleet/ledger/objectstore"
 	"github.com/nuvola-fleet/ledger/objectstore/memstore"
 	"github.com/nuvola-fleet/ledger/table"
@@ -100,27 +100,25 @@ func TestStandbyAppliesErasureThatRunsDuringItsFirstCopy(t *testing.T) {
 		primary := openDatabase(t, objects)
 		mustPutValue(t, primary, "first", nil)
 		mustPutValue(t, primary, "second", []byte("secret-value"))
-		pauseAt := func(target objectstore.Store, suffix string) (objectstore.Store, func()) {
-			resumed := make(chan struct{})
-			return &interceptedStore{Store: target, beforePut: func(name string, _ []byte) error {
-				if strings.HasSuffix(name, suffix) {
-					<-resumed
-				}
-				return nil
-			}}, sync.OnceFunc(func() { close(resumed) })
-		}
-		replicatorStore, resumeReplicator := pauseAt(store, "seed/parts/000000/claims/000000")
-		eraserStore, resumeEraser := pauseAt(objects, "/sweep-schedule")
-		startReplicator(t, replicatorStore, primary)
+		resumed, eraserStore := make(chan struct{}), &stalledListStore{Store: objects}
+		startReplicator(t, &interceptedStore{Store: store, beforePut: func(name string, _ []byte) error {
+			if strings.HasSuffix(name, "seed/parts/000000/claims/000000") {
+				<-resumed
+			}
+			return nil
+		}}, primary)
 		time.Sleep(3 * time.Second)
 		mustSucceed(t, primary.EraseKey(ctx, "first", jobtest.WithNewID()))
-		erased, eraser := make(chan error), openDatabase(t, eraserStore)
+		erased, eraser := make(chan error, 1), openDatabase(t, eraserStore)
+		eraserStore.isStalled.Store(true)
 		go func() { erased <- eraser.EraseKey(ctx, "second", jobtest.WithNewID()) }()
 		time.Sleep(5 * time.Second)
 		mustPutValue(t, primary, "third", nil)
-		resumeReplicator()
-		waitUntilCurrent(t, store)
-		resumeEraser()
+		close(resumed)
+		if time.Sleep(2 * time.Second); len(erased) > 0 || countObjectsMatching(t, store, "/seed/starts/000001/results") != 1 {
+			t.Errorf("finishedCount=%d passCount=%d, expected an unfinished erasure, and a second pass of the backup", len(erased), countObjectsMatching(t, store, "/seed/ends/")/2)
+		}
+		eraserStore.isStalled.Store(false)
 		mustSucceed(t, <-erased)
 		requireSameVersions(t, waitUntilCurrent(t, store), primary, 0)
 		requireNoRemnant(t, store, "secret-value")
@@ -299,9 +297,12 @@ func TestImportIntoCopyMarksErasedEvents(t *testing.T) {
 			copied := openDatabase(t, finishCopy())
 			mustSucceed(t, getError(group.ImportParent(ctx, copied, "acme", bytes.NewReader(export.Bytes()), table.ImportOptions{JobID: "return"})))
 			appendEvent(copied)
-			isRefused := hasLaterEvent || strings.Contains(t.Name(), "/import") // An export has only the time of the erasure.
-			if _, err := events.LoadRange(ctx, copied, table.Query{Prefix: tuple.Tuple{"acme"}, After: listed[0].Position}); errors.Is(err, ledger.ErrHistoryUnavailable) != isRefused {
-				t.Errorf("hasLaterEvent=%t: err=%v, expected isRefused=%t", hasLaterEvent, err, isRefused)
+			reportFailure := t.Errorf
+			if !hasLaterEvent && strings.Contains(t.Name(), "/import") { // An export has only the time of the erasure.
+				reportFailure = knownbug.ExpectFailure(t, "complete-stream-is-refused").Errorf
+			}
+			if _, err := events.LoadRange(ctx, copied, table.Query{Prefix: tuple.Tuple{"acme"}, After: listed[0].Position}); errors.Is(err, ledger.ErrHistoryUnavailable) != hasLaterEvent {
+				reportFailure("hasLaterEvent=%t: err=%v, expected a refusal exactly then", hasLaterEvent, err)
 			}
 		})
 	}

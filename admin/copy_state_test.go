@@ -1,6 +1,8 @@
 package admin_test
 
 import (
+	"errors"
+	"slices"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -170,6 +172,25 @@ func TestCopyProtectsCursorOfLaggingFeed(t *testing.T) {
 		mustSucceed(t, copied.ApplyRetention(t.Context()))
 		if values, _, err := readFeed(t.Context(), copied, cursor, until); values != "bc" {
 			t.Errorf("values=%q err=%v, expected bc", values, err)
+		}
+	})
+}
+
+func TestResumedLoadExpiresNoRecordEarly(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx, store := t.Context(), newTimedStore(t)
+		plan, err := admin.NewLoadPlan(nil, 0)
+		mustSucceed(t, err)
+		mustSucceed(t, plan.LoadPartition(ctx, store, 0, slices.Values([]admin.Record{{Key: "login", Versions: []admin.Version{{}}}})))
+		time.Sleep(2 * time.Hour)
+		mustSucceed(t, plan.CreateDatabase(ctx, store))
+		db := openDatabase(t, store)
+		mustSucceed(t, db.DeclareRetention("login", ledger.Retention{MaxAge: time.Hour}))
+		for _, expected := range []error{nil, ledger.ErrNotFound} {
+			time.Sleep(59 * time.Minute)
+			if mustSucceed(t, db.ApplyRetention(ctx)); !errors.Is(getError(db.GetValue(ctx, "login")), expected) {
+				t.Errorf("err=%v, expected %v", getError(db.GetValue(ctx, "login")), expected)
+			}
 		}
 	})
 }

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -11,6 +12,7 @@ import (
 	"github.com/nuvola-fleet/ledger"
 	"github.com/nuvola-fleet/ledger/admin"
 	"github.com/nuvola-fleet/ledger/internal/lab/jobtest"
+	"github.com/nuvola-fleet/ledger/internal/lab/knownbug"
 	"github.com/nuvola-fleet/ledger/ledgertest"
 	"github.com/nuvola-fleet/ledger/objectstore/memstore"
 	"github.com/nuvola-fleet/ledger/table"
@@ -106,5 +108,26 @@ func TestRestoreAsOfRefusesStatesThatBackupLacks(t *testing.T) {
 		}
 		_, _, err = readFeed(ctx, restored, ahead, until)
 		requireError(t, "the cursor beyond the timestamp", err, ledger.ErrInvalidArgument)
+	})
+}
+
+// The policy removes only a version that was written after the restored instant.
+func TestLaterTrimRefusesNoRestoreAsOf(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		bug := knownbug.ExpectFailure(t, "later-trim-refuses-restore")
+		db, backup := openDatabase(t, newTimedStore(t)), memstore.NewStore()
+		instant := mustPutValue(t, db, "plan", nil).Timestamp
+		mustPutValue(t, db, "lease", []byte("acquired"))
+		mustPutValue(t, db, "lease", []byte("renewed"))
+		mustSucceed(t, db.DeclareRetention("lease", ledger.Retention{HistoryAge: time.Hour}))
+		time.Sleep(2 * time.Hour)
+		mustSucceed(t, db.ApplyRetention(t.Context()))
+		backUpDatabase(t, db, backup, true)
+		_, err := admin.RestoreDatabase(t.Context(), memstore.NewStore(), backup, getAsOfOptions(instant))
+		if errors.Is(err, ledger.ErrHistoryUnavailable) && strings.Contains(err.Error(), "a retention policy has removed versions before the next backup, which therefore cannot show") {
+			bug.Errorf("err=%v, expected the complete state", err)
+		} else {
+			mustSucceed(t, err)
+		}
 	})
 }

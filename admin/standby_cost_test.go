@@ -50,6 +50,7 @@ func measureStandby(t *testing.T, seed uint64, erasedKeyCount int) {
 		mustSucceed(t, admin.ReplicateDatabase(ctx, store, openDatabase(t, source), admin.ReplicateOptions{}))
 	})
 	observer := waitUntilCurrent(t, standbyObjects)
+	time.Sleep(10 * time.Second)
 	countRequests := func() int64 {
 		return source.getCount.Load() + source.putCount.Load() + source.listCount.Load() + store.getCount.Load() + store.putCount.Load() + store.listCount.Load()
 	}

@@ -21,3 +21,8 @@ Each variant also gives the copy a floor for each policy in each of the source's
 
 An import still spreads the floor. But from version 0.5 the position of an idle partition advances, so the copy accepts a feed that has stopped for less than the `HistoryAge`.
 The test now uses such a checkpoint. An older position may still be refused only in the copy.
+
+## What is open
+
+A position that is older than the `HistoryAge` is still refused, so the test has its first input again and is expected to fail. Its variant with a recent checkpoint passes under another name.
+The highest timestamp of a removed version would make that input pass, and fail again beside any busier neighbour, so it was not stored.

@@ -20,3 +20,8 @@ from adding a floor each: without it, 1,000 merges left 1,000 floors. So it stay
 
 **Tests.** `TestMergeKeepsFloorFromKeysOfNeighbor` and `TestFloorAtMergeBoundaryGivesLogNoSchema` failed before the fix.
 `TestMergeKeepsFloorFromNeighborAfterManyErasures` failed before the second fix, and `TestSuccessiveMergesLimitTrimmedFloorCount` fails without the limit.
+
+## What is open
+
+A position that is older than the `HistoryAge` is still refused, so the test has its first input again and is expected to fail. Its variant with a recent checkpoint passes under another name.
+The highest timestamp of a removed version would make that input pass, and fail again beside any busier neighbour, so it was not stored.

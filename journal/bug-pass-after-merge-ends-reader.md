@@ -27,3 +27,8 @@ To keep that GET out of most calls, it first lists the page, and consults the po
 A listing of one page therefore no longer takes a PUT. The cursor of an index follows its table's policy.
 
 **Tests.** `TestPassAfterMergeKeepsFeedOfUntrimmedKeys`, `TestPassAfterMergeKeepsPageCursorOfUntrimmedKeys`, `TestPassAfterMergeKeepsPageCursorOfIdleParent` and `TestPassAfterMergeKeepsPageCursorOfInstanceWithoutPolicy`.
+
+## What is open
+
+A position that is older than the `HistoryAge` is still refused, so the test has its first input again and is expected to fail. Its variant with a recent checkpoint passes under another name.
+The highest timestamp of a removed version would make that input pass, and fail again beside any busier neighbour, so it was not stored.

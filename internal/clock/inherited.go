@@ -3,6 +3,7 @@ package clock
 import (
 	"context"
 	"slices"
+	"time"
 )
 
 // ListLags returns the reports of r that delay retention. They describe timestamps, so they hold in every copy of the database.
@@ -21,4 +22,14 @@ func (c *Clock) InheritLags(ctx context.Context, names Names, lags []Report) err
 		return stored
 	})
 	return err
+}
+
+// ReportDelay delays the expiry of the timestamps from first to last, whose commits become visible only now.
+func (c *Clock) ReportDelay(ctx context.Context, names Names, first, last time.Time) error {
+	sample, _ := c.sampleClocks()
+	delay := sample.getEarlierTime().Sub(first)
+	if delay <= clockTolerance {
+		return nil
+	}
+	return c.InheritLags(ctx, names, []Report{{offset: -delay, start: time.UnixMicro(first.UnixMicro() - 1), end: time.UnixMicro(last.UnixMicro() + 1)}})
 }

@@ -1,6 +1,7 @@
 package clock
 
 import (
+	"cmp"
 	"context"
 	"hash/crc64"
 	"os"
@@ -95,7 +96,25 @@ func addReport(stored []Report, added Report, isEquivalent func(Report) bool) (r
 			added.start = getEarlierTime(added.start, report.start)
 		}
 	}
-	return append(reports[max(len(reports)+1-maxClockReportCount, 0):], added)
+	for len(reports) >= maxClockReportCount {
+		reports = joinOldestReport(reports)
+	}
+	return append(reports, added)
+}
+
+// joinOldestReport removes the first of reports. The one with the nearest offset then covers its period too, so no cutoff rises.
+func joinOldestReport(reports []Report) []Report {
+	oldest, rest := reports[0], reports[1:]
+	if oldest.isWallClockCorrect {
+		return rest
+	}
+	getDistance := func(report Report) time.Duration { return (report.offset.Abs() - oldest.offset.Abs()).Abs() }
+	nearest := &rest[slices.Index(rest, slices.MinFunc(rest, func(first, second Report) int { return cmp.Compare(getDistance(first), getDistance(second)) }))]
+	nearest.start, nearest.end, nearest.isWallClockCorrect = getEarlierTime(nearest.start, oldest.start), getLaterTime(nearest.end, oldest.end), false
+	if oldest.offset.Abs() > nearest.offset.Abs() {
+		nearest.offset = oldest.offset
+	}
+	return rest
 }
 
 // loadClockVotes reads the reports that can support a wall clock.

@@ -10,6 +10,7 @@ import (
 	"github.com/nuvola-fleet/ledger"
 	"github.com/nuvola-fleet/ledger/admin"
 	"github.com/nuvola-fleet/ledger/internal/lab/jobtest"
+	"github.com/nuvola-fleet/ledger/internal/lab/knownbug"
 	"github.com/nuvola-fleet/ledger/internal/lab/remnants"
 	"github.com/nuvola-fleet/ledger/objectstore/memstore"
 )
@@ -101,7 +102,7 @@ func TestPassAfterMergeKeepsPageCursorOfInstanceWithoutPolicy(t *testing.T) {
 }
 
 // The feed is stopped for less than the HistoryAge.
-func TestPassAfterMergeKeepsFeedOfUntrimmedKeys(t *testing.T) {
+func TestPassAfterMergeKeepsRecentCheckpointOfUntrimmedKeys(t *testing.T) {
 	runInDatabase(t, func(t *testing.T, d *database) {
 		position := d.createIdleAndBusyPartitions()
 		d.requireError(d.db.DeclareRetention("jobs/", ledger.Retention{HistoryAge: time.Hour}), nil)
@@ -109,52 +110,98 @@ func TestPassAfterMergeKeepsFeedOfUntrimmedKeys(t *testing.T) {
 		d.mergeAt("jobs/m")
 		time.Sleep(45 * time.Minute)
 		d.requireError(d.followIdleKeys(checkpoint), nil)
-		d.requireError(d.followIdleKeys(position), ledger.ErrHistoryUnavailable) // It is older than HistoryAge: see docs/limits.md.
 		_, err := d.db.GetValue(t.Context(), "jobs/n", ledger.AsOf(position))
 		d.requireError(err, ledger.ErrHistoryUnavailable)
 	})
 }
 
+func TestPassAfterMergeKeepsFeedOfUntrimmedKeys(t *testing.T) {
+	runInDatabase(t, func(t *testing.T, d *database) {
+		bug := knownbug.ExpectFailure(t, "pass-after-merge-ends-reader")
+		position := d.createIdleAndBusyPartitions()
+		d.mergeAt("jobs/m")
+		d.trimJobs()
+		if err := d.followIdleKeys(position); err != nil {
+			bug.Errorf("FollowChanges: %v, expected 1 change", err)
+		}
+		_, err := d.db.GetValue(t.Context(), "jobs/n", ledger.AsOf(position))
+		d.requireError(err, ledger.ErrHistoryUnavailable)
+	})
+}
+
+// followIdleKeysOfImport is followIdleKeys in an imported export of d, which must accept position itself.
+func (d *database) followIdleKeysOfImport(position ledger.Timestamp) error {
+	var export bytes.Buffer
+	ctx, store, imported := d.t.Context(), memstore.NewStore(), &database{t: d.t}
+	_, err := admin.ExportRecords(ctx, d.db, &export, admin.ExportOptions{History: true})
+	d.requireError(err, nil)
+	d.requireError(d.followIdleKeys(position), nil)
+	_, err = admin.ImportRecords(ctx, store, bytes.NewReader(export.Bytes()), admin.ImportOptions{JobID: jobtest.NewID()})
+	d.requireError(err, nil)
+	imported.db, err = ledger.OpenDatabase(ctx, store)
+	d.requireError(err, nil)
+	defer func() { d.requireError(imported.db.Close(ctx), nil) }()
+	return imported.followIdleKeys(position)
+}
+
 func TestImportKeepsFloorFromKeysOfOtherPartitions(t *testing.T) {
+	runInDatabase(t, func(t *testing.T, d *database) {
+		bug := knownbug.ExpectFailure(t, "import-spreads-trimmed-floor")
+		position := d.createIdleAndBusyPartitions()
+		d.trimJobs()
+		if err := d.followIdleKeysOfImport(position); err != nil {
+			bug.Errorf("FollowChanges after the import: %v, expected 1 change", err)
+		}
+	})
+}
+
+func TestImportKeepsRecentCheckpointOfIdlePartition(t *testing.T) {
 	runInDatabase(t, func(t *testing.T, d *database) {
 		position := d.createIdleAndBusyPartitions()
 		d.requireError(d.db.DeclareRetention("jobs/", ledger.Retention{HistoryAge: time.Hour}), nil)
 		position = d.followIdleKeysFor(position, 55*time.Minute)
 		time.Sleep(45 * time.Minute)
-		var export bytes.Buffer
-		_, err := admin.ExportRecords(t.Context(), d.db, &export, admin.ExportOptions{History: true})
-		d.requireError(err, nil)
-		d.requireError(d.followIdleKeys(position), nil)
-
-		store, imported := memstore.NewStore(), &database{t: t}
-		_, err = admin.ImportRecords(t.Context(), store, bytes.NewReader(export.Bytes()), admin.ImportOptions{JobID: jobtest.NewID()})
-		d.requireError(err, nil)
-		imported.db, err = ledger.OpenDatabase(t.Context(), store)
-		d.requireError(err, nil)
-		defer func() { d.requireError(imported.db.Close(t.Context()), nil) }()
-		if err := imported.followIdleKeys(position); err != nil {
-			t.Errorf("FollowChanges after the import: %v, expected 1 change", err)
-		}
+		d.requireError(d.followIdleKeysOfImport(position), nil)
 	})
+}
+
+// createHistoryInManyPrefixes returns 130 prefixes, each with an ended version.
+func (d *database) createHistoryInManyPrefixes() (prefixes []string) {
+	for index := range 130 {
+		prefix := fmt.Sprintf("logs%03d/", index)
+		prefixes = append(prefixes, prefix)
+		d.putKey(prefix + "key")
+		d.putKey(prefix + "key")
+	}
+	return prefixes
+}
+
+func (d *database) trimAndMerge(prefixes []string) {
+	for _, prefix := range prefixes {
+		d.requireError(d.db.DeclareRetention(prefix, ledger.Retention{HistoryAge: time.Hour}), nil)
+	}
+	d.requireError(d.db.ApplyRetention(d.t.Context()), nil)
+	d.mergeAt("jobs/m")
 }
 
 func TestMergeKeepsFloorFromNeighborWithManyPolicies(t *testing.T) {
 	runInDatabase(t, func(t *testing.T, d *database) {
-		position := d.createIdleAndBusyPartitions()
-		var prefixes []string
-		for index := range 130 {
-			prefix := fmt.Sprintf("logs%03d/", index)
-			prefixes = append(prefixes, prefix)
-			d.putKey(prefix + "key")
-			d.putKey(prefix + "key")
+		bug := knownbug.ExpectFailure(t, "merge-ends-current-feed")
+		position, prefixes := d.createIdleAndBusyPartitions(), d.createHistoryInManyPrefixes()
+		time.Sleep(2 * time.Hour)
+		d.trimAndMerge(append([]string{"jobs/"}, prefixes...))
+		if err := d.followIdleKeys(position); err != nil {
+			bug.Errorf("FollowChanges: %v, expected 1 change", err)
 		}
+	})
+}
+
+func TestMergeWithManyPoliciesKeepsRecentCheckpoint(t *testing.T) {
+	runInDatabase(t, func(t *testing.T, d *database) {
+		position, prefixes := d.createIdleAndBusyPartitions(), d.createHistoryInManyPrefixes()
 		d.requireError(d.db.DeclareRetention("jobs/", ledger.Retention{HistoryAge: time.Hour}), nil)
 		checkpoint := d.followIdleKeysFor(position, 2*time.Hour)
-		for _, prefix := range prefixes {
-			d.requireError(d.db.DeclareRetention(prefix, ledger.Retention{HistoryAge: time.Hour}), nil)
-		}
-		d.requireError(d.db.ApplyRetention(t.Context()), nil)
-		d.mergeAt("jobs/m")
+		d.trimAndMerge(prefixes)
 		d.requireError(d.followIdleKeys(checkpoint), nil)
 	})
 }

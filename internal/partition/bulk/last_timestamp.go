@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"time"
 
 	"github.com/nuvola-fleet/ledger/internal/base/atomicmax"
 	"github.com/nuvola-fleet/ledger/internal/base/background"
@@ -38,6 +39,14 @@ func StoreLastTimestamp(ctx context.Context, client *storeio.Client, names store
 		}
 		return err
 	})
+	var record Record
+	if err == nil {
+		record, err = FindRecord(ctx, client, names.ID)
+	}
+	// The records without a timestamp have that of the load's start, and their age begins only now.
+	if err == nil && record.LoadTime != 0 && last.GetValue() >= record.LoadTime {
+		err = client.ReportDelay(ctx, names, time.UnixMicro(int64(record.LoadTime)), time.UnixMicro(int64(record.LoadTime+loadTimeMargin)))
+	}
 	if err != nil {
 		return err
 	}

@@ -1,0 +1,24 @@
+# The restore of an earlier state returned erased values
+
+**Found by** a model-run test of restores, on real processes.
+
+**Symptom.** `restore --as-of` and `--until` returned a value whose erasure was in a later backup at the same URL.
+
+**Cause.** A restore read no pass after the selected one.
+
+**Fix.** It reads the erasures of all later passes. It removes the erased versions that had already ended, and refuses a state in which an erased value was current.
+`--keep-erased` restores that state knowingly, as after a mistaken erasure. A backup without history now records the erased keys too.
+
+| Option | Why not |
+| --- | --- |
+| Omit the current values too | A record's counts and sums would be wrong, and the floor of an index does not say which entries were its own |
+| Run the later erasures as jobs in the restored database | A finished job keeps only a digest of its scope, and the values would be readable meanwhile |
+| Refuse without an override | One erasure would end every recovery to an earlier time |
+
+A drop is not applied, because undoing one is a main use of an earlier state.
+
+**What remains.** A joined floor refuses every state that has a value in its range. A backup without history by version 0.5 does not record the erasures of single keys.
+
+**Test.** `TestEarlierRestoreReturnsNoErasedValue`, which fails on version 0.5.
+
+**Cost.** Such a restore also reads the later increments once, and is refused more often: in `TestRestoreAsOfBesideRemovalsIsExactOrRefused`, where a quarter of the calls are erasures, for most states.
