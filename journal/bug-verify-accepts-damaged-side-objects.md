@@ -8,4 +8,4 @@
 
 **Fix.** The names come from [the table of stored kinds](copy-rules.md), and a standby must have those two.
 
-**Test.** `TestVerifyNamesMissingAndDamagedSideObjects`, which fails on version 0.5. **Cost.** Six more GETs, and all are now concurrent.
+**Test.** `TestVerifyNamesMissingAndDamagedSideObjects`, which fails on version 0.5. **Cost.** Eight more GETs, and all are now concurrent.
