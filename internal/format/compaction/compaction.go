@@ -10,6 +10,7 @@ import (
 	"strings"
 
 	"github.com/nuvola-fleet/ledger/internal/base/background"
+	"github.com/nuvola-fleet/ledger/internal/format/codec"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
 	"github.com/nuvola-fleet/ledger/internal/format/tree"
@@ -31,33 +32,40 @@ type Step struct {
 	ReleasedValues []tree.ObjectID
 }
 
-// NewStep selects the next step of h, which needs compaction. Deletions and purges take turns,
-// and a purge follows the deletions that end its versions.
-func NewStep(h *head.Head) *Step {
-	index := slices.IndexFunc(h.Purges, func(purge head.Purge) bool {
-		return !slices.ContainsFunc(h.RangeDeletions, func(d head.RangeDeletion) bool {
+// maxStepCount bounds the purges on which one flush works.
+const maxStepCount = 64
+
+// ListSteps selects the steps of the next flush of h, which needs compaction. Deletions and purges take turns, and a purge follows
+// the deletions that end its versions. The flush may omit any suffix after the first step: those let concurrent erasures share its PUTs.
+func ListSteps(h *head.Head) (steps []*Step) {
+	for index, purge := range h.Purges {
+		followsDeletion := slices.ContainsFunc(h.RangeDeletions, func(d head.RangeDeletion) bool {
 			return d.Timestamp <= purge.MaxEndTimestamp && purge.Ranges.OverlapsRange(d.Keys)
 		})
-	})
-	s := &Step{}
+		mayShareFlush := h.HasFormat(codec.Format4) && len(steps) < maxStepCount && purge.Removal != head.RemovalTrimmed && !purge.IsScrub()
+		if followsDeletion || len(steps) > 0 && !mayShareFlush {
+			continue
+		}
+		if h.RefusesRemoval(purge.Removal) {
+			purge.Ranges = nil // The step ends the purge.
+		}
+		s := &Step{purge: purge, Result: head.Compaction{PurgeNumber: uint64(index + 1)}}
+		steps = append(steps, s.setKeys(len(purge.Ranges), func(index int) (keyrange.Range, string) { return purge.Ranges[index], purge.Cursor }))
+	}
+	if len(steps) > 0 && (len(h.RangeDeletions) == 0 || h.TreeVersion%2 == 1) {
+		return steps
+	}
+	s := &Step{deletions: h.RangeDeletions, Result: head.Compaction{DeletionCount: uint64(len(h.RangeDeletions))}}
+	return []*Step{s.setKeys(len(s.deletions), func(index int) (keyrange.Range, string) { return s.deletions[index].Keys, s.deletions[index].Cursor })}
+}
+
+// setKeys gives s the parts of rangeCount ranges that follow their cursors.
+func (s *Step) setKeys(rangeCount int, getRange func(index int) (keys keyrange.Range, cursor string)) *Step {
 	var liveKeys, historyKeys []keyrange.Range
-	addKeys := func(keys keyrange.Range, cursor string) {
+	for index := range rangeCount {
+		keys, cursor := getRange(index)
 		liveKeys = append(liveKeys, keys.IntersectRange(keyrange.Range{Start: head.GetKeyOfBound(cursor)}))
 		historyKeys = append(historyKeys, head.GetHistoryRange(keys).IntersectRange(keyrange.Range{Start: cursor}))
-	}
-	if index < 0 || len(h.RangeDeletions) > 0 && h.TreeVersion%2 == 0 {
-		s.deletions, s.Result.DeletionCount = h.RangeDeletions, uint64(len(h.RangeDeletions))
-		for _, d := range s.deletions {
-			addKeys(d.Keys, d.Cursor)
-		}
-	} else {
-		s.purge, s.Result.PurgeNumber = h.Purges[index], uint64(index+1)
-		if h.RefusesRemoval(s.purge.Removal) {
-			s.purge.Ranges = nil // The step ends the purge.
-		}
-		for _, keys := range s.purge.Ranges {
-			addKeys(keys, s.purge.Cursor)
-		}
 	}
 	s.liveKeys, s.historyKeys = keyrange.NewSet(liveKeys...), keyrange.NewSet(historyKeys...)
 	return s

@@ -64,6 +64,8 @@ type Compaction struct {
 	Floor HistoryFloor
 	// MaxPurgedTimestamp is the highest timestamp of a value that was removed.
 	MaxPurgedTimestamp uint64
+	// Further has the progress on other purges, by ascending and higher PurgeNumber. It needs format 4.
+	Further []Compaction
 }
 
 // NeedsCompaction reports whether h has a range deletion or a purge.
@@ -98,6 +100,9 @@ func (h *Head) forgetRequests(r *Request, wallTime uint64) {
 
 // recordCompaction applies c. Between two tree versions both lists only grow at their ends, so its indexes are valid.
 func (h *Head) recordCompaction(c *Compaction, maxFloorCount int) {
+	for _, further := range slices.Backward(c.Further) {
+		h.recordCompaction(&further, maxFloorCount)
+	}
 	if count := min(c.DeletionCount, uint64(len(h.RangeDeletions))); count > 0 {
 		var unfinished RangeDeletions
 		for _, d := range h.RangeDeletions[:count] {
@@ -260,16 +265,38 @@ func GetPurge(d *codec.Decoder) Purge {
 	return purge
 }
 
+// furtherBit, in the stored DeletionCount, says that Compaction.Further follows.
+const furtherBit = 1 << 32
+
 func putCompaction(e *codec.Encoder, c *Compaction) {
-	e.PutUint(c.DeletionCount)
+	if len(c.Further) == 0 {
+		e.PutUint(c.DeletionCount)
+		putProgress(e, *c)
+		return
+	}
+	e.PutUint(c.DeletionCount | furtherBit)
+	putProgress(e, *c)
+	codec.PutList(e, c.Further, putProgress)
+}
+
+func getCompaction(d *codec.Decoder) Compaction {
+	deletionCount := d.GetUint()
+	c := getProgress(d)
+	if c.DeletionCount = deletionCount &^ furtherBit; deletionCount&furtherBit != 0 {
+		c.Further = codec.GetList(d, getProgress)
+	}
+	return c
+}
+
+func putProgress(e *codec.Encoder, c Compaction) {
 	e.PutUint(c.PurgeNumber)
 	e.PutString(c.Cursor)
 	putHistoryFloor(e, c.Floor)
 	e.PutUint(c.MaxPurgedTimestamp)
 }
 
-func getCompaction(d *codec.Decoder) Compaction {
-	return Compaction{d.GetUint(), d.GetUint(), d.GetString(), getHistoryFloor(d), d.GetUint()}
+func getProgress(d *codec.Decoder) Compaction {
+	return Compaction{PurgeNumber: d.GetUint(), Cursor: d.GetString(), Floor: getHistoryFloor(d), MaxPurgedTimestamp: d.GetUint()}
 }
 
 // putRemovals appends the fields of h that concern removed versions.

@@ -41,3 +41,16 @@ func TestLaterTrimReplacesNoJoinedErasure(t *testing.T) {
 		t.Errorf("erasureTimestamp=%d, expected %d", timestamp, second.Timestamp)
 	}
 }
+
+func TestFlushRecordsProgressOfSeveralPurges(t *testing.T) {
+	h := &Head{}
+	for id := range uint64(4) {
+		h.Purges = append(h.Purges, Purge{ID: id + 1, Ranges: keyrange.Set{keyrange.ForPrefix("k")}})
+	}
+	var e codec.Encoder
+	putCompaction(&e, &Compaction{PurgeNumber: 1, Further: []Compaction{{PurgeNumber: 2, Cursor: "km"}, {PurgeNumber: 4, MaxPurgedTimestamp: 7}}})
+	h.recordCompaction(new(getCompaction(codec.NewDecoder(string(e.Bytes)))), maxFloorCount)
+	if len(h.Purges) != 2 || h.Purges[0].ID != 3 || h.Purges[1].ID != 2 || h.Purges[1].Cursor != "km" || h.MaxPurgedTimestamp != 7 {
+		t.Errorf("purges=%+v maxPurgedTimestamp=%d, expected purge 3, purge 2 at its cursor, and 7", h.Purges, h.MaxPurgedTimestamp)
+	}
+}

@@ -33,25 +33,36 @@ func EditCatalog(ctx context.Context, e *engine.Engine, edit func(*catalog.Catal
 	return c, err
 }
 
-// finishTableDrops is finishTableDrop for all tables of c.
-func finishTableDrops(ctx context.Context, e *engine.Engine, c *catalog.Catalog) (_ *catalog.Catalog, err error) {
-	for _, name := range slices.Sorted(maps.Keys(c.Tables)) {
-		if c, err = finishTableDrop(ctx, e, c, name); err != nil {
-			return nil, err
-		}
-	}
-	return c, nil
-}
-
-// finishTableDrop removes the table called name if its drop has begun in c. It returns a catalog from after that.
-func finishTableDrop(ctx context.Context, e *engine.Engine, c *catalog.Catalog, name string) (*catalog.Catalog, error) {
-	if stored := c.Tables[name]; stored == nil || stored.DropVersion == 0 {
+// finishTableDrops is finishTableDrop for all tables of c, at once.
+func finishTableDrops(ctx context.Context, e *engine.Engine, c *catalog.Catalog) (*catalog.Catalog, error) {
+	names := slices.DeleteFunc(slices.Sorted(maps.Keys(c.Tables)), func(name string) bool { return c.Tables[name].DropVersion == 0 })
+	if len(names) == 0 {
 		return c, nil
 	}
-	if err := removeTable(ctx, e, c, name); err != nil && !errors.Is(err, errDropFinished) {
+	if err := background.RunParallel(ctx, len(names), func(ctx context.Context, index int) error { return finishTableDrop(ctx, e, c, names[index]) }); err != nil {
 		return nil, err
 	}
 	return catalog.LoadCatalog(ctx, e)
+}
+
+// runningDrops lets the calls of one instance share each drop, which its DropVersion identifies.
+type runningDrops struct {
+	background.SharedCalls[uint64, struct{}]
+}
+
+// finishTableDrop removes the table called name if its drop has begun in c.
+func finishTableDrop(ctx context.Context, e *engine.Engine, c *catalog.Catalog, name string) error {
+	stored := c.Tables[name]
+	if stored == nil || stored.DropVersion == 0 {
+		return nil
+	}
+	_, err := engine.GetExtensionState[runningDrops](e).ShareCall(ctx, stored.DropVersion, func() (struct{}, error) {
+		if err := removeTable(ctx, e, c, name); !errors.Is(err, errDropFinished) {
+			return struct{}{}, err
+		}
+		return struct{}{}, nil
+	})
+	return err
 }
 
 // removeTable removes the records and entries of a table that is being dropped in c, and then its schema. That must be
@@ -258,23 +269,21 @@ func eraseDroppedEntries(ctx context.Context, e *engine.Engine, c *catalog.Catal
 			return nil, err
 		}
 	}
-	for _, id := range ids {
-		index := catalog.Layout{Prefix: catalog.GetEntryPrefix(id)}
-		if err := remover.DeleteRange(ctx, index.GetAllKeys(), nil); err != nil {
-			return nil, err
+	purges, err := background.MapParallel(ctx, len(ids), func(ctx context.Context, index int) (head.Purge, error) {
+		keys := keyrange.ForPrefix(catalog.GetEntryPrefix(ids[index]))
+		if err := remover.DeleteRange(ctx, keys, nil); err != nil {
+			return head.Purge{}, err
 		}
-		if err := abortUnlockedReaders(ctx, e, index.GetAllKeys()); err != nil {
-			return nil, err
+		if err := abortUnlockedReaders(ctx, e, keys); err != nil {
+			return head.Purge{}, err
 		}
-		timestamp, err := remover.GetTimestamp(ctx, index.GetAllKeys())
-		if err == nil {
-			err = remover.EraseVersions(ctx, []head.Purge{removal.NewKeyPurge(timestamp, index.GetAllKeys(), index.GetAllKeys())})
-		}
-		if err != nil {
-			return nil, err
-		}
+		timestamp, err := remover.GetTimestamp(ctx, keys)
+		return removal.NewKeyPurge(timestamp, keys, keys), err
+	})
+	if err != nil {
+		return nil, err
 	}
-	return ids, nil
+	return ids, remover.EraseVersions(ctx, purges)
 }
 
 // abortUnlockedReaders aborts the attempts whose intents, in any head, have a read of keys. The erasure would wait for their leases.

@@ -112,7 +112,13 @@ func (t dropTarget) removeTarget(ctx context.Context, job *jobs.Job) error {
 	}
 	stored := c.Tables[t.Table]
 	if job.Kind == jobs.KindDropTable || stored == nil || stored.DropVersion != 0 {
-		return EraseDroppedIndexes(ctx, job.Engine, c)
+		if err := finishTableDrop(ctx, job.Engine, c, t.Table); err != nil {
+			return err
+		}
+		if c, err = loadCatalog(ctx, job.Engine); err != nil {
+			return err
+		}
+		return removeDroppedIndexes(ctx, job.Engine, c)
 	}
 	index := stored.FindIndex(t.Index)
 	if index == nil || index.State != tabletype.IndexDropping {

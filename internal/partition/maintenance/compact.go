@@ -2,6 +2,7 @@ package maintenance
 
 import (
 	"context"
+	"time"
 
 	"github.com/nuvola-fleet/ledger/internal/base/telemetry"
 	"github.com/nuvola-fleet/ledger/internal/format/compaction"
@@ -14,17 +15,31 @@ import (
 // of an instance share the leaves of that many. None waits, because it holds its head's claim.
 const fullDeletionStepCount = 4
 
-// compactHead is a flush that also does one step of the head's range deletions or purges. The
+// A flush adds further steps of maxFurtherLeafCount leaves, until it has taken maxSharedFlushDuration or has released maxSharedValueCount values.
+const (
+	maxFurtherLeafCount    = 8
+	maxSharedFlushDuration = 600 * time.Millisecond
+	maxSharedValueCount    = 64
+)
+
+// compactHead is a flush that also does steps of the head's range deletions or purges. The
 // PUT that installs it claims the next step. A closing instance leaves that to the next writer.
 func (s *Service) compactHead(ctx context.Context, view *View) (err error) {
-	plan := view.Head.PlanFlush(s.Settings)
+	plan, startTime := view.Head.PlanFlush(s.Settings), time.Now()
 	if s.Tasks.IsDraining() && plan.IsEmpty() {
 		return nil
 	}
 	shape := view.GetShape(s.Settings)
-	editor, edit, step := s.newEditor(view, shape), newEdit(view), compaction.NewStep(view.Head)
+	editor, edit, steps := s.newEditor(view, shape), newEdit(view), compaction.ListSteps(view.Head)
+	if view.Load.ClaimCount > 1 {
+		steps = steps[:1]
+	}
+	step, extended := steps[0], plan
+	for _, next := range steps {
+		extended = next.ExtendFlush(view.Head, extended)
+	}
 	piece := head.Piece{Start: view.Keys.Start, LiveRoot: view.LiveRoot, HistoryRoot: view.HistoryRoot}
-	if err := edit.FlushEntries(ctx, editor, shape, piece, step.ExtendFlush(view.Head, plan)); err != nil {
+	if err := edit.FlushEntries(ctx, editor, shape, piece, extended); err != nil {
 		return err
 	}
 	piece = edit.Pieces[0]
@@ -40,7 +55,17 @@ func (s *Service) compactHead(ctx context.Context, view *View) (err error) {
 	if err := step.EditTrees(ctx, editor, &piece, leafCount, headValues{s.objects, view}); err != nil {
 		return err
 	}
-	edit.Pieces[0], edit.Displaced, edit.Compaction, edit.Replaced = piece, nil, step.Result, step.ReleasedValues
+	edit.Displaced, edit.Compaction, edit.Replaced = nil, step.Result, step.ReleasedValues
+	for _, further := range steps[1:] {
+		if time.Since(startTime) > maxSharedFlushDuration || len(edit.Replaced) > maxSharedValueCount {
+			break
+		}
+		if err := further.EditTrees(ctx, editor, &piece, min(leafCount, maxFurtherLeafCount), headValues{s.objects, view}); err != nil {
+			return err
+		}
+		edit.Compaction.Further, edit.Replaced = append(edit.Compaction.Further, further.Result), append(edit.Replaced, further.ReleasedValues...)
+	}
+	edit.Pieces[0] = piece
 	installed, err := s.installEdit(ctx, view, head.KindInstallFlush, edit, editor)
 	if installed == nil {
 		return err
