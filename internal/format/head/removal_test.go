@@ -50,7 +50,7 @@ func TestFlushRecordsProgressOfSeveralPurges(t *testing.T) {
 	var e codec.Encoder
 	putCompaction(&e, &Compaction{PurgeNumber: 1, Further: []Compaction{{PurgeNumber: 2, Cursor: "km"}, {PurgeNumber: 4, MaxPurgedTimestamp: 7}}})
 	h.recordCompaction(new(getCompaction(codec.NewDecoder(string(e.Bytes)))), maxFloorCount)
-	if len(h.Purges) != 2 || h.Purges[0].ID != 3 || h.Purges[1].ID != 2 || h.Purges[1].Cursor != "km" || h.MaxPurgedTimestamp != 7 {
+	if len(h.Purges) != 2 || h.Purges[0].ID != 3 || h.Purges[1].ID != 2 || h.Purges[1].Ranges[0].Start != "km" || h.MaxPurgedTimestamp != 7 {
 		t.Errorf("purges=%+v maxPurgedTimestamp=%d, expected purge 3, purge 2 at its cursor, and 7", h.Purges, h.MaxPurgedTimestamp)
 	}
 }
