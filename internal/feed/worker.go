@@ -121,19 +121,27 @@ func (w *worker) readHead(ctx context.Context, view *partition.View) error {
 		return err
 	}
 	defer f.scanSlots.Release(1)
+	defer w.addSegment(s)
 	for initialSize := w.totalSize; len(w.rest) > 0 && s.keys.IntersectRange(view.Keys).ContainsKey(w.getKeys().Start); {
 		if err := w.readPosition(ctx, view, s); err != nil {
 			if view, err = partitions.ReplaceStaleView(ctx, view, w.getKeys().Start, err); err != nil {
+				s.isBusy = true
 				return err
 			}
 		}
 		s.isBusy = s.isBusy || w.totalSize > initialSize
 	}
+	return nil
+}
+
+// addSegment adds the keys of s that w has passed to w.found. After an error too, no other segment would have them.
+func (w *worker) addSegment(s *segment) {
 	if len(w.rest) > 0 {
 		s.keys.End = w.getKeys().Start
 	}
-	w.found = append(w.found, s)
-	return nil
+	if len(w.rest) == 0 || s.keys.End > s.keys.Start {
+		w.found = append(w.found, s)
+	}
 }
 
 // selectTimestamp returns the timestamp up to which s.keys should be read from view. Any result is safe.
