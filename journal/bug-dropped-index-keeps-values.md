@@ -1,0 +1,22 @@
+# A dropped index left its values in the manifests
+
+**Found by** an independent model-run test on real processes.
+
+**How it showed.** An index function computed a value that its record does not have. After `DropIndex` and a full sweep, the store still had it.
+
+**Cause.** Every version of a manifest lists the record's index values, and a drop removed only the entries.
+
+| Option | Verdict |
+| --- | --- |
+| Rewrite the current manifests in transactions, and erase their earlier versions | Rejected on paper. Earlier listings would meet stubs, the erasure log would get an entry per record, and each later erasure would scan the other indexes |
+| **Clear the sections in place, in a compaction** | Chosen. Timestamps and the other sections stay |
+| In place, but inline the large manifests | Rejected on paper. A leaf of 1,000 references could grow to 100 MB. The step uploads new values instead |
+
+**Fix.** The drop ends with a purge that clears the sections. No version changes, so the catalog records that purge. A standby repeats it, and an increment replaces the table.
+A backfill copies no section of a dropped index, and a reader whose reference is outdated loads the new manifest. The purge needs format 4, so finalization runs it for the earlier drops.
+
+**What stays.** A database that is read-only during its finalization keeps the earlier values until the next `DropIndex` of each table, which may name an absent index.
+
+**Cost.** `DropIndex` rewrites the leaves of its table: 12.2 s instead of 7.5 s for 10,000 records, and 1,640 PUTs and LISTs instead of 539. The next increment has the whole table.
+
+**Tests.** Those in `dropped_index_test.go` and `TestCopiesLoseValuesOfDroppedIndex` failed before the fix.
