@@ -34,7 +34,7 @@ func GetFormatStatus(ctx context.Context, db *ledger.DB) (FormatStatus, error) {
 // FinalizeUpgrade converts the database to the storage format of this release, while its instances keep running. Instances
 // of earlier releases then fail with ledger.ErrNewerFormat, and none of their writes commits. It cannot be undone.
 //
-// It takes two PUTs per partition. After an error, call it again. It does nothing if no upgrade is pending.
+// It takes two PUTs per partition, and rewrites the tables with a dropped index. After an error, call it again. It does nothing if no upgrade is pending.
 func FinalizeUpgrade(ctx context.Context, db *ledger.DB) error {
 	e := engine.UnwrapHandle(db)
 	return e.RunUnboundedOperation(ctx, "finalize_upgrade", func(ctx context.Context) error { return migration.FinalizeUpgrade(ctx, e) })

@@ -1,6 +1,6 @@
 # An erasure makes reads of other data fail
 
-**Found by** an independent model-run test of removals, on real processes. The listing of the present is fixed. The earlier reads are open.
+**Found by** an independent model-run test of removals, on real processes. The listing of the present is fixed. The earlier reads are [partly](#narrower-floors) fixed.
 
 **How it showed.** At any time after a range erasure, a listing without options could get `ErrHistoryUnavailable`.
 
@@ -31,6 +31,17 @@ succeeded, the refusal would identify the erased value, so the store would still
 It was discarded. Colliding values are still refused, and with a list of 100 candidate addresses the fingerprint would single out the erased one about 95% of the time.
 That trades a part of the erasure for availability, whereas the refusal is never a wrong answer.
 
-## How it ended
+## Narrower floors
 
-Not fixed. It is a [documented limit](../docs/limits.md#refusals-by-design), and its tests now require the refusal.
+Version 0.5 listed this as a limit, and its tests required the refusal. Three floors now cover less:
+
+| Floor | Covers | Leaves in the store |
+| --- | --- | --- |
+| Of erased unique values | The values from the first byte of the lowest to that of the highest. A head joins all but the 7 latest of an index | That byte. A start key may already keep two |
+| Of a dropped table in a group | The parents from the first to the last with a record, in each compaction step | Those two parent keys, as a start key or an erasure may |
+| Of joined erasures | The parents that match a Bloom filter of 64 bits | Two bits for each erased parent |
+
+With 1,024 erased parents in one head, the joined floors refuse 13 of the 1,024 parents between them. The filter fills as more are joined. The floors of indexes are no longer joined with those of other keys.
+
+`TestDropEndsEarlierFeedOnlyOfParentWithRecords`, `TestErasureKeepsTokenOfOtherParent` and `TestErasureKeepsEarlierLookupOfOtherValue` require the right result again.
+The last one marks a value with the same first byte as an expected failure: the argument above applies to it. None of this changes the requests of an erasure.

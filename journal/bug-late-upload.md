@@ -49,5 +49,5 @@ A process that survives removes its own upload. For one that dies, the sweeps af
 
 ## How it ended
 
-In version 0.5 the scheduled sweeps never end. After the one at a day, the interval equals the age of the erasure, up to 32 days. A daily sweep would read the objects of every head that ever had an erasure each day.
+The scheduled sweeps never end. In version 0.5 their interval doubled up to 32 days. It is now a day, so each head that has ever had an erasure is swept daily, which lists its objects.
 `TestUploadOfAnyDelayIsRemovedWithoutOperator` releases an upload after 0, 3 and 100 days. That an upload exists until the next sweep is a documented limit.

@@ -32,7 +32,7 @@ An instance that sees a start key disappear from a page does not publish it agai
 Nothing was timed. An erasure in a merged range reads all heads once more. One that removes start keys takes a second purge and sweep, and reads all heads at least twice more.
 A scan of exactly the prefix below a salted boundary reads two heads.
 
-The names of unsalted heads stay: those of earlier releases, and the boundaries that a caller gives a bulk load. Those boundaries can also stay as the bound of trimmed history.
+The names of unsalted heads stay: those of earlier releases. Version 0.6 [salts the boundaries of a load](bug-loaded-boundary-keeps-identifier.md).
 
 ## Restores
 
