@@ -1,6 +1,7 @@
 # Commits collapse at full load when the peer network is cut
 
-**Open, and reduced by a fix that has not run on real machines.** No answer was wrong, and no commit was lost.
+**Open until real machines confirm the fixes.** No answer was wrong, and no commit was lost. Version 0.6 has [a larger mailbox with admission](mailbox-capacity.md), and
+[members no longer race a live owner](bug-isolated-members-race-owner.md). The rest of this page describes version 0.5, whose full load answered 37% in the first fault below, and 68% and 22% in the second.
 
 **How it showed.** At a71eaea4, with 600 instances, 40 heads and 2 billion records on real machines:
 
@@ -46,4 +47,5 @@ and 88% and 100% at the others in two runs, with all failures in the first 3 s. 
 
 Not traced either is the p99 of 1.0 to 1.3 s that paused owners caused in the same run, against 240 to 340 ms in virtual time at a twentieth of the load.
 
-**Tests.** `TestThreeBusyMailboxesShareOneStorageNode` is the expected failure. `TestMailboxOfBusyHeadNeedsTwoThirdsOfStorageNode` covers the fix.
+**Tests.** `TestMailboxOfBusyHeadNeedsTwoThirdsOfStorageNode` covers that fix. `TestThreeBusyMailboxesShareOneStorageNode` passes in version 0.6, and
+`TestMailboxOnSaturatedStorageNodeRefusesCallsBeforeTheyAreSent` is the expected failure.

@@ -16,6 +16,7 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/base/background"
 	"github.com/nuvola-fleet/ledger/internal/base/config"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
+	"github.com/nuvola-fleet/ledger/internal/lab/knownbug"
 	"github.com/nuvola-fleet/ledger/internal/overload"
 	"github.com/nuvola-fleet/ledger/internal/policy"
 	"github.com/nuvola-fleet/ledger/internal/storeio"
@@ -219,5 +220,14 @@ func TestRunningCallIsNotPostedAgain(t *testing.T) {
 	result := mailboxLoad{owner: owner, isGrouped: true, callsPerSecond: 6, duration: time.Second}.runLoad(t)
 	if callCount := int(owner.callCount.Load()); callCount != result.totalCount-result.refusedCount {
 		t.Errorf("callCount=%d, expected %d", callCount, result.totalCount-result.refusedCount)
+	}
+}
+
+// The link has under half of the mailbox's demand. Its queue delays the published call time too, so the refusals begin late.
+func TestMailboxOnSaturatedStorageNodeRefusesCallsBeforeTheyAreSent(t *testing.T) {
+	bug := knownbug.ExpectFailure(t, "peer-cut-collapses")
+	result := mailboxLoad{owner: delayedOwner{}, isGrouped: true, callsPerSecond: meanCallRate, duration: 8 * time.Second, capacity: makeLink(5e6, "node")}.runLoad(t)
+	if failedCount := len(result.latencies) - result.answeredCount; failedCount > len(result.latencies)/1000 {
+		bug.Errorf("failedCount=%d of %d calls that were not refused, expected at most 0.1%%", failedCount, len(result.latencies))
 	}
 }
