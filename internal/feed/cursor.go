@@ -13,6 +13,7 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
 	"github.com/nuvola-fleet/ledger/internal/partition"
 	"github.com/nuvola-fleet/ledger/internal/partition/directory"
+	"github.com/nuvola-fleet/ledger/internal/storeio"
 )
 
 // position says that the changes of keys are complete up to timestamp.
@@ -109,7 +110,7 @@ func (f frontier) listPartitions(ctx context.Context, dir *directory.Directory) 
 // identity binds a cursor to its database and Selection.
 type identity struct{ database, selection [8]byte }
 
-func encodeCursor(id identity, f frontier) string {
+func encodeCursor(dir *directory.Directory, id identity, f frontier) string {
 	var e codec.Encoder
 	e.PutFixed(id.database[:])
 	e.PutFixed(id.selection[:])
@@ -122,15 +123,15 @@ func encodeCursor(id identity, f frontier) string {
 		e.PutDelta(p.timestamp, previous.timestamp)
 		previous = p
 	})
-	return codec.SealText(codec.KindFeedCursor, e.Bytes)
+	return dir.GetCursorKey().Feed.SignText(codec.KindFeedCursor, e.Bytes)
 }
 
 var errForeignCursor = fmt.Errorf("%w: the feed cursor belongs to another database or query", failure.ErrInvalidArgument)
 
-func decodeCursor(cursor string) (id identity, f frontier, err error) {
-	d, err := codec.OpenText(codec.KindFeedCursor, cursor)
+func decodeCursor(cursor string) (id identity, f frontier, signature codec.Signature, err error) {
+	d, signature, err := codec.OpenSignedText(codec.KindFeedCursor, cursor)
 	if err != nil {
-		return id, nil, fmt.Errorf("%w: feed cursor: %s", failure.ErrInvalidArgument, err.Error())
+		return id, nil, signature, fmt.Errorf("%w: feed cursor: %s", failure.ErrInvalidArgument, err.Error())
 	}
 	d.GetFixed(id.database[:])
 	d.GetFixed(id.selection[:])
@@ -147,9 +148,28 @@ func decodeCursor(cursor string) (id identity, f frontier, err error) {
 		return p
 	})
 	if d.FinishDecoding() != nil || len(f) == 0 {
-		return id, nil, fmt.Errorf("%w: the feed cursor is malformed", failure.ErrInvalidArgument)
+		return id, nil, signature, fmt.Errorf("%w: the feed cursor is malformed", failure.ErrInvalidArgument)
 	}
-	return id, f, nil
+	return id, f, signature, nil
+}
+
+// checkSignature returns an error unless the database id, which is that of dir or an ancestor, may have issued a cursor with signature.
+// Applications store feed cursors for good, so a database that has ever issued unsigned ones accepts those.
+func checkSignature(ctx context.Context, dir *directory.Directory, id storeio.DatabaseID, signature codec.Signature) (err error) {
+	key := dir.GetCursorKey().Feed
+	if id != dir.Names.ID {
+		var keys []directory.AncestorKey
+		keys, err = dir.LoadAncestorKeys(ctx)
+		key = directory.FindAncestorKey(keys, id)
+	} else if signature.IsPresent() {
+		var own directory.CursorKey
+		own, err = dir.LoadCursorKey(ctx)
+		key = own.Feed
+	}
+	if err != nil || !key.IsPresent() || key.VerifySignature(signature) || key.FollowsUnsigned && !signature.IsPresent() {
+		return err
+	}
+	return fmt.Errorf("%w: the feed cursor has no valid signature of its database", failure.ErrInvalidArgument)
 }
 
 // DivideCursors returns up to count cursors that together continue cursors, with about equal counts of partitions.
@@ -182,7 +202,7 @@ func DivideCursors(ctx context.Context, manager *partition.Manager, count int, c
 	parts := make([]string, min(count, len(partitions)))
 	for index := range parts {
 		share := keyrange.Set(partitions[index*len(partitions)/len(parts) : (index+1)*len(partitions)/len(parts)])
-		parts[index] = encodeCursor(shared, joined.selectRange(share.GetSpan()))
+		parts[index] = encodeCursor(manager.Directory, shared, joined.selectRange(share.GetSpan()))
 	}
 	return parts, nil
 }

@@ -191,7 +191,7 @@ func (f *follower) deliverBatch(ctx context.Context, changes []tree.Entry) error
 	if err := f.reader.LoadValues(ctx, changes, f.options.AcceptsRemovals); err != nil {
 		return err
 	}
-	batch := Batch{changes, slices.Clone(f.gaps), f.delivered.getMinTimestamp(), encodeCursor(f.id, f.delivered)}
+	batch := Batch{changes, slices.Clone(f.gaps), f.delivered.getMinTimestamp(), encodeCursor(f.reader.Partitions.Directory, f.id, f.delivered)}
 	f.gaps = slices.DeleteFunc(f.gaps, func(gap Gap) bool { return f.delivered.selectRange(gap.Keys).getMinTimestamp() >= gap.Timestamp })
 	f.deliveredAt = time.Now()
 	if !f.yield(batch) {

@@ -11,11 +11,14 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/partition/directory"
 )
 
-// adoptCursor is decodeCursor that gives a cursor of an ancestor of a restored database the identity of the copy. The two
-// have the same changes up to the timestamp of the restore. A cursor beyond that is refused, or with rewinds lowered to it.
+// adoptCursor is decodeCursor that checks the signature, and gives a cursor of an ancestor of a restored database the identity of
+// the copy. The two have the same changes up to the timestamp of the restore. A cursor beyond that is refused, or with rewinds lowered to it.
 func adoptCursor(ctx context.Context, partitions *partition.Manager, cursor string, rewinds bool) (identity, frontier, error) {
 	names := partitions.Directory.Names
-	id, f, err := decodeCursor(cursor)
+	id, f, signature, err := decodeCursor(cursor)
+	if err == nil {
+		err = checkSignature(ctx, partitions.Directory, id.database, signature)
+	}
 	if err != nil || id.database == names.ID {
 		return id, f, err
 	}
@@ -42,5 +45,5 @@ func RewindCursor(ctx context.Context, partitions *partition.Manager, cursor str
 	if err != nil {
 		return "", err
 	}
-	return encodeCursor(id, f), nil
+	return encodeCursor(partitions.Directory, id, f), nil
 }

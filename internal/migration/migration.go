@@ -32,6 +32,7 @@ const everyFormat = 0
 // steps is ordered by stage. A standby runs those of format 4 too, and can commit no transaction.
 var steps = []step{
 	{2, directory.StagePending, "revoke the exports of format 1", (*upgrade).revokeExports},
+	{codec.Format4, directory.StageMigrating, "add the cursor key", (*upgrade).addCursorKey},
 	{everyFormat, directory.StageMigrating, "rewrite the registry", (*upgrade).rewriteRegistry},
 	{everyFormat, directory.StageMigrating, "rewrite the roster", (*upgrade).rewriteRoster},
 	{everyFormat, directory.StageMigrating, "rewrite the heads", (*upgrade).rewriteHeads},

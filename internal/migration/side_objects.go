@@ -83,3 +83,8 @@ func (u *upgrade) convertObject(ctx context.Context, name string, convert func(b
 	}
 	return err
 }
+
+// addCursorKey precedes rewriteHeads, so an instance that reads a head of format 4 finds the key.
+func (u *upgrade) addCursorKey(ctx context.Context) error {
+	return u.runStep(ctx, u.partitions.Directory.AddCursorKey)
+}

@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/nuvola-fleet/ledger/internal/base/failure"
+	"github.com/nuvola-fleet/ledger/internal/format/codec"
 	"github.com/nuvola-fleet/ledger/internal/format/tree"
 )
 
@@ -14,8 +15,8 @@ var testDigest = scanDigest{1, 2, 3}
 
 func requireCursor(t *testing.T, cursor string, expected *Snapshot, expectedKey string) {
 	t.Helper()
-	snapshot, lastKey, err := decodeCursor(cursor, testDigest)
-	if err != nil || lastKey != expectedKey || !reflect.DeepEqual(snapshot, expected) {
+	decoded, err := decodeCursor(cursor, testDigest)
+	if snapshot, lastKey := decoded.snapshot, decoded.lastKey; err != nil || lastKey != expectedKey || !reflect.DeepEqual(snapshot, expected) {
 		t.Fatalf("snapshot=%+v lastKey=%q err=%v, expected %+v and %q", snapshot, lastKey, err, expected, expectedKey)
 	}
 }
@@ -31,12 +32,12 @@ func TestLargestCursorIsDecoded(t *testing.T) {
 		Excluded: make([]tree.TransactionID, maxExcludedCount), Included: make([]tree.TransactionID, maxListedCount),
 	}
 	lastKey := strings.Repeat("k", 4<<10)
-	requireCursor(t, encodeCursor(snapshot, lastKey, testDigest), snapshot, lastKey)
+	requireCursor(t, encodeCursor(codec.SigningKey{1}, snapshot, lastKey, testDigest), snapshot, lastKey)
 }
 
 func TestCursorWithUnorderedTimestampsIsRefused(t *testing.T) {
 	for _, snapshot := range []*Snapshot{{Timestamp: 5, StableTimestamp: 6, MaxTimestamp: 6}, {Timestamp: 5, MaxTimestamp: 4}, {Timestamp: 5, MaxTimestamp: 1 << 60}} {
-		if _, _, err := decodeCursor(encodeCursor(snapshot, "k", testDigest), testDigest); !errors.Is(err, failure.ErrInvalidArgument) {
+		if _, err := decodeCursor(encodeCursor(codec.SigningKey{1}, snapshot, "k", testDigest), testDigest); !errors.Is(err, failure.ErrInvalidArgument) {
 			t.Errorf("snapshot=%+v: err=%v, expected ErrInvalidArgument", snapshot, err)
 		}
 	}

@@ -116,6 +116,9 @@ func (n Names) GetOriginName() string { return n.prefix + "origin" }
 // GetAncestorsName returns the name of the object that says from which databases the original of this one descends.
 func (n Names) GetAncestorsName() string { return n.prefix + "ancestors" }
 
+// GetAncestorKeysName returns the name of the cursor keys of the databases that this one is a copy of.
+func (n Names) GetAncestorKeysName() string { return n.prefix + "ancestor-keys" }
+
 // GetExportPrefix returns the prefix of the objects that record the timestamps of exports. Only an empty one is valid.
 func (n Names) GetExportPrefix() string { return n.prefix + "exports/" }
 

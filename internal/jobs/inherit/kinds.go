@@ -61,6 +61,7 @@ var Kinds = []Kind{
 	{Objects: `DB/heads/.*`, Load: Transferred, Standby: Transferred, Erasure: Rewritten},
 	{Objects: `DB/objects/.*`, Load: Transferred, Standby: Transferred, Erasure: Emptied},
 	{Objects: `DB/origin|DB/ancestors`, Envelope: codec.KindImport, Load: Transferred, Standby: Transferred, Erasure: NoData},
+	{Objects: `DB/ancestor-keys`, Envelope: codec.KindImport, Load: Inherited, Standby: Inherited, Erasure: NoData, carrier: cursorKeyCarrier},
 	{Objects: `DB/retention/registry`, Envelope: codec.KindRegistry, Load: Inherited, Standby: Inherited, Erasure: NoData, carrier: retentionCarrier},
 	{Objects: `DB/clock-reports|DB/clock-lags`, Envelope: codec.KindClockReports, Load: Inherited, Standby: Inherited, Erasure: NoData, carrier: clockLagCarrier},
 	{Objects: `imports/job-.*|DB/inherited-loads`, Envelope: codec.KindImport, Load: Inherited, Standby: Inherited, Erasure: NoData, carrier: loadCarrier},

@@ -15,6 +15,7 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/jobs/load"
 	"github.com/nuvola-fleet/ledger/internal/partition"
 	"github.com/nuvola-fleet/ledger/internal/partition/bulk"
+	"github.com/nuvola-fleet/ledger/internal/partition/directory"
 	"github.com/nuvola-fleet/ledger/internal/registry"
 	"github.com/nuvola-fleet/ledger/internal/storeio"
 )
@@ -26,6 +27,8 @@ type State struct {
 	ClockOffsetVersion uint64
 	ClockLags          []clock.Report
 	Loads              []load.FinishedJob
+	// CursorKeys verify the feed cursors of the source and of its ancestors.
+	CursorKeys []directory.AncestorKey
 }
 
 // EncodeState returns nil for an empty state.
@@ -44,6 +47,7 @@ func (s State) putState(e *codec.Encoder) {
 	e.PutUint(s.ClockOffsetVersion)
 	codec.PutList(e, s.ClockLags, clock.PutReport)
 	codec.PutList(e, s.Loads, load.PutFinishedJob)
+	codec.PutList(e, s.CursorKeys, directory.PutAncestorKey)
 }
 
 // DecodeState is the inverse of EncodeState.
@@ -57,6 +61,7 @@ func DecodeState(encoded []byte) (s State, err error) {
 	}
 	s.Retention = registry.Retention{Policies: codec.GetList(d, registry.GetPolicy), Feeds: codec.GetList(d, registry.GetFeedProtection)}
 	s.ClockOffsetVersion, s.ClockLags, s.Loads = d.GetUint(), codec.GetList(d, clock.GetReport), codec.GetList(d, load.GetFinishedJob)
+	s.CursorKeys = codec.GetList(d, directory.GetAncestorKey)
 	return s, d.FinishDecoding()
 }
 
@@ -99,6 +104,18 @@ var (
 		},
 		storeField: func(ctx context.Context, client *storeio.Client, names storeio.Names, s State) error {
 			return client.InheritLags(ctx, names, s.ClockLags)
+		},
+	}
+	cursorKeyCarrier = &carrier{
+		toleratesDamage: true,
+		loadField: func(ctx context.Context, source *partition.Manager, s *State) (err error) {
+			if !directory.FindAncestorKey(s.CursorKeys, source.Directory.Names.ID).IsPresent() { // Only an upgrade adds a key.
+				s.CursorKeys, err = source.Directory.ListInheritableKeys(ctx)
+			}
+			return err
+		},
+		storeField: func(ctx context.Context, client *storeio.Client, names storeio.Names, s State) error {
+			return directory.InheritKeys(ctx, client, names, s.CursorKeys)
 		},
 	}
 	loadCarrier = &carrier{

@@ -145,11 +145,14 @@ func (f *fixture) requireSignups(db *ledger.DB, signupCount int) {
 	}
 }
 
-func (f *fixture) requireCursorsAndToken(db *ledger.DB) {
+func (f *fixture) requirePageCursor(db *ledger.DB) {
 	page, err := membersByEmail.ListPage(f.Context(), db, table.Query{Limit: 10}, f.Cursor)
 	f.requireNoError(err)
 	requireEqual(f, "records after the cursor", len(page.Records), 2)
 	requireEqual(f, "first of them", page.Records[0].Key.ID, "1")
+}
+
+func (f *fixture) requireFeedCursorAndToken(db *ledger.DB) {
 	_, isCommitted, err := db.ResolveToken(f.Context(), f.Token)
 	f.requireNoError(err)
 	requireEqual(f, "isCommitted", isCommitted, false)
@@ -175,7 +178,9 @@ func TestDatabaseMigrates(t *testing.T) {
 		f.requireTenant(db, 6)
 		f.requireNoError(admin.FinalizeUpgrade(f.Context(), db))
 		f.requireFormatVersion(db, codec.FormatVersion)
-		f.requireCursorsAndToken(db)
+		_, err := membersByEmail.ListPage(f.Context(), db, table.Query{Limit: 10}, f.Cursor)
+		requireEqual(f, "the unsigned page cursor is refused", errors.Is(err, ledger.ErrHistoryUnavailable), true)
+		f.requireFeedCursorAndToken(db)
 		f.requireSignups(db, 6)
 	})
 }
@@ -183,7 +188,8 @@ func TestDatabaseMigrates(t *testing.T) {
 func TestDatabaseWorksBeforeFinalization(t *testing.T) {
 	runOnFixtures(t, "0.2", func(f *fixture) {
 		db := f.openDatabase(f.createStore(f.Database))
-		f.requireCursorsAndToken(db)
+		f.requirePageCursor(db)
+		f.requireFeedCursorAndToken(db)
 		f.requireSignups(db, 6)
 		f.requireFormatVersion(db, map[string]int{"0.2": 2, "0.3": 2, "0.4": 2, "0.5": 3}[f.version])
 	})

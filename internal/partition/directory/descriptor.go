@@ -19,7 +19,7 @@ import (
 
 // Names of the objects that have no database ID.
 const (
-	// DescriptorName holds the database ID and the list of directory pages.
+	// DescriptorName holds the database ID, the CursorKey and the list of directory pages.
 	DescriptorName = "descriptor"
 	// creationMarkerName is created after the descriptor. It tells a lost descriptor from an empty store, and holds the Format.
 	creationMarkerName = "descriptor-created"
@@ -187,7 +187,17 @@ func CreateDatabase(ctx context.Context, client *storeio.Client, id storeio.Data
 func createDescriptor(ctx context.Context, client *storeio.Client, id storeio.DatabaseID, starts []string) (listing, error) {
 	pages := slices.Collect(slices.Chunk(starts, max(client.Settings.DirectoryPageSize/2, 1)))
 	descriptor := listing{databaseID: id, starts: getFirstStarts(pages)}
-	if err := createPages(ctx, client, storeio.NewNames(id), pages, ""); err != nil {
+	steps := []func(context.Context) error{
+		func(ctx context.Context) error { return createPages(ctx, client, storeio.NewNames(id), pages, "") },
+		func(ctx context.Context) error {
+			version, err := readCreationVersion(ctx, client, storeio.NewNames(id))
+			if version >= codec.Format4 {
+				descriptor.cursorKey = newCursorKey(false)
+			}
+			return err
+		},
+	}
+	if err := background.RunParallel(ctx, len(steps), func(ctx context.Context, index int) error { return steps[index](ctx) }); err != nil {
 		return listing{}, err
 	}
 	object, _, err := client.SwapObject(ctx, storeio.Swap{Name: DescriptorName, Body: encodeListing(codec.KindDescriptor, descriptor)})

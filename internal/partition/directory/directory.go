@@ -252,11 +252,9 @@ func (d *Directory) loadPage(ctx context.Context, start string) (listing, error)
 		}
 	}
 	if stored.end != d.getPageRange(start).End {
-		descriptor, err := readDescriptor(ctx, d.client)
-		if err != nil {
+		if err := d.reloadDescriptor(ctx); err != nil {
 			return listing{}, err
 		}
-		d.setDescriptor(descriptor)
 	}
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
@@ -325,6 +323,14 @@ func (d *Directory) getPageRangeLocked(key string) keyrange.Range {
 	return keys
 }
 
+func (d *Directory) reloadDescriptor(ctx context.Context) error {
+	descriptor, err := readDescriptor(ctx, d.client)
+	if err == nil {
+		d.setDescriptor(descriptor)
+	}
+	return err
+}
+
 func (d *Directory) setDescriptor(descriptor listing) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
@@ -346,6 +352,6 @@ func (d *Directory) setDescriptor(descriptor listing) {
 		d.pages = slices.Insert(d.pages, index+1, upper)
 		d.descriptor.starts = mergeStarts(d.descriptor.starts, []string{start})
 	}
-	d.descriptor.revision, d.descriptor.eTag = descriptor.revision, descriptor.eTag
+	d.descriptor.revision, d.descriptor.eTag, d.descriptor.cursorKey = descriptor.revision, descriptor.eTag, descriptor.cursorKey
 	d.routes.Store(nil)
 }

@@ -16,7 +16,9 @@ type listing struct {
 	revision   uint64
 	end        string
 	starts     []string
-	eTag       objectstore.ETag
+	// cursorKey is the zero value in a page.
+	cursorKey CursorKey
+	eTag      objectstore.ETag
 }
 
 func encodeListing(kind codec.Kind, content listing) []byte {
@@ -25,7 +27,11 @@ func encodeListing(kind codec.Kind, content listing) []byte {
 	e.PutUint(content.revision)
 	e.PutString(content.end)
 	codec.PutList(&e, content.starts, (*codec.Encoder).PutString)
-	return codec.SealEnvelope(kind, e.Bytes)
+	if !content.cursorKey.IsPresent() {
+		return codec.SealEnvelope(kind, e.Bytes)
+	}
+	putCursorKey(&e, content.cursorKey)
+	return codec.Envelope{Kind: kind, Version: codec.Format4}.SealPayload(e.Bytes)
 }
 
 // decodeListing decodes an object whose first start must be firstStart.
@@ -42,6 +48,9 @@ func decodeAnyListing(kind codec.Kind, name string, object objectstore.Object) (
 	err := codec.DecodeObject(name, kind, object.Body, func(d *codec.Decoder) {
 		d.GetFixed(content.databaseID[:])
 		content.revision, content.end, content.starts = d.GetUint(), d.GetString(), codec.GetList(d, (*codec.Decoder).GetString)
+		if kind == codec.KindDescriptor && d.GetVersion() >= codec.Format4 {
+			content.cursorKey = getCursorKey(d)
+		}
 		if len(content.starts) == 0 || !slices.IsSorted(content.starts) {
 			d.RecordError("invalid start keys")
 		}

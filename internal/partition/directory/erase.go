@@ -20,11 +20,9 @@ var removedPage = codec.SealEnvelope(codec.KindDirectoryPage, nil)
 // EraseStarts removes the start keys for which isErased is true from the descriptor and from all stored pages.
 // A page that starts at one becomes removedPage, and its lower neighbor takes over its range.
 func (d *Directory) EraseStarts(ctx context.Context, isErased func(start string) bool) error {
-	descriptor, err := readDescriptor(ctx, d.client)
-	if err != nil {
+	if err := d.reloadDescriptor(ctx); err != nil {
 		return err
 	}
-	d.setDescriptor(descriptor)
 	if err := d.updatePageList(ctx, func(starts []string) []string { return slices.DeleteFunc(slices.Clone(starts), isErased) }); err != nil {
 		return err
 	}
@@ -34,7 +32,7 @@ func (d *Directory) EraseStarts(ctx context.Context, isErased func(start string)
 		}
 	})
 	var names []string // An unfinished split may have left pages that the descriptor lacks.
-	err = d.client.VisitObjects(ctx, path.Dir(path.Dir(d.Names.GetPageName(tree.HeadID{})))+"/", func(info objectstore.ObjectInfo) { names = append(names, info.Name) })
+	err := d.client.VisitObjects(ctx, path.Dir(path.Dir(d.Names.GetPageName(tree.HeadID{})))+"/", func(info objectstore.ObjectInfo) { names = append(names, info.Name) })
 	if err != nil {
 		return err
 	}

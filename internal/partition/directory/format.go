@@ -121,18 +121,27 @@ func AnnounceLegacyValues(ctx context.Context, client *storeio.Client, names sto
 	return client.CreateObject(ctx, names.GetLegacyValuesName(), codec.SealEnvelope(codec.KindProbe, nil))
 }
 
-// readInitialMarker returns the marker that the creator of the database stores. The creator's format is that of the first head.
-func (f *Format) readInitialMarker(ctx context.Context) (marker, error) {
-	name := f.names.GetHeadName(head.GetID(""))
-	object, err := f.client.GetRequiredObject(ctx, name)
+// readCreationVersion returns the format of the creator of the database, which is that of the first head.
+func readCreationVersion(ctx context.Context, client *storeio.Client, names storeio.Names) (int, error) {
+	name := names.GetHeadName(head.GetID(""))
+	object, err := client.GetRequiredObject(ctx, name)
 	if err != nil {
-		return marker{}, err
+		return 0, err
 	}
 	d, err := codec.OpenEnvelope(codec.KindHead, object.Body)
 	if err != nil {
-		return marker{}, &failure.ObjectError{Name: name, Err: err}
+		return 0, &failure.ObjectError{Name: name, Err: err}
 	}
-	initial := newMarker(d.GetVersion())
+	return d.GetVersion(), nil
+}
+
+// readInitialMarker returns the marker that the creator of the database stores.
+func (f *Format) readInitialMarker(ctx context.Context) (marker, error) {
+	version, err := readCreationVersion(ctx, f.client, f.names)
+	if err != nil {
+		return marker{}, err
+	}
+	initial := newMarker(version)
 	if initial.role, err = f.readInitialRole(ctx); err != nil {
 		return marker{}, err
 	}

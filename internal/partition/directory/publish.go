@@ -147,15 +147,23 @@ func getFirstStarts(pieces [][]string) (starts []string) {
 
 // updatePageList stores the result of edit as the start keys of the pages in the descriptor.
 func (d *Directory) updatePageList(ctx context.Context, edit func(starts []string) []string) error {
+	return d.updateDescriptor(ctx, func(next *listing) bool {
+		previous := next.starts
+		next.starts = edit(previous)
+		return !slices.Equal(previous, next.starts)
+	})
+}
+
+// updateDescriptor applies edit to the descriptor and stores that, until edit reports no change.
+func (d *Directory) updateDescriptor(ctx context.Context, edit func(next *listing) (isChanged bool)) error {
 	for ctx.Err() == nil {
 		d.mutex.RLock()
 		next := d.descriptor
 		d.mutex.RUnlock()
-		starts := edit(next.starts)
-		if slices.Equal(starts, next.starts) {
+		if !edit(&next) {
 			return nil
 		}
-		next.revision, next.starts = next.revision+1, starts
+		next.revision++
 		object, _, err := d.client.SwapObject(ctx, storeio.Swap{Name: DescriptorName, Body: encodeListing(codec.KindDescriptor, next), ExpectedETag: next.eTag})
 		if err != nil {
 			return err

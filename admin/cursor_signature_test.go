@@ -1,0 +1,127 @@
+package admin_test
+
+import (
+	"errors"
+	"testing"
+	"testing/synctest"
+
+	"github.com/nuvola-fleet/ledger"
+	"github.com/nuvola-fleet/ledger/admin"
+	"github.com/nuvola-fleet/ledger/internal/base/config"
+	"github.com/nuvola-fleet/ledger/internal/format/codec"
+	"github.com/nuvola-fleet/ledger/internal/lab/scenario"
+	"github.com/nuvola-fleet/ledger/objectstore"
+	"github.com/nuvola-fleet/ledger/objectstore/memstore"
+)
+
+func createInFormat3(settings *config.Config) { settings.CreationFormatVersion = codec.Format3 }
+
+// forgeCursor returns the payload of cursor as a client can seal it: without a signature, and with that of another key.
+func forgeCursor(t *testing.T, kind codec.Kind, cursor string) (unsigned, resigned string) {
+	t.Helper()
+	d, _, err := codec.OpenSignedText(kind, cursor)
+	mustSucceed(t, err)
+	payload := make([]byte, d.GetRemainingSize())
+	d.GetFixed(payload)
+	return codec.SealText(kind, payload), codec.SigningKey{1}.SignText(kind, payload)
+}
+
+func putPages(t *testing.T, db *ledger.DB) {
+	t.Helper()
+	for _, key := range []string{"a", "b", "c"} {
+		mustPutValue(t, db, key, []byte(key))
+	}
+}
+
+// requirePage returns the cursor after the page that cursor starts, which must have only expectedKey.
+func requirePage(t *testing.T, db *ledger.DB, cursor, expectedKey string) string {
+	t.Helper()
+	page, err := db.ListPage(t.Context(), ledger.Query{Limit: 1}, cursor)
+	if err != nil || len(page.Entries) != 1 || page.Entries[0].Key != expectedKey {
+		t.Fatalf("page=%+v err=%v, expected the key %q", page, err, expectedKey)
+	}
+	return page.Cursor
+}
+
+func requireRefusedPage(t *testing.T, db *ledger.DB, cursor string, expected error) {
+	t.Helper()
+	if page, err := db.ListPage(t.Context(), ledger.Query{Limit: 1}, cursor); !errors.Is(err, expected) || len(page.Entries) > 0 {
+		t.Errorf("page=%+v err=%v, expected %v", page, err, expected)
+	}
+}
+
+func TestForgedPageCursorIsRefused(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		store := memstore.NewStore()
+		writer := openDatabase(t, store)
+		putPages(t, writer)
+		readOnly := scenario.NewConnection(store)
+		readOnly.FailRequests(func(request scenario.Request) bool { return request.Method == scenario.MethodPut }, objectstore.ErrRejected)
+		reader := openDatabase(t, readOnly)
+		cursor := requirePage(t, reader, "", "a")
+		requirePage(t, reader, requirePage(t, writer, cursor, "b"), "c")
+		unsigned, resigned := forgeCursor(t, codec.KindCursor, cursor)
+		requireRefusedPage(t, reader, unsigned, ledger.ErrInvalidArgument)
+		requireRefusedPage(t, reader, resigned, ledger.ErrInvalidArgument)
+	})
+}
+
+func TestInstancesFromBeforeFinalizationSignAndVerifyPageCursors(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		store := memstore.NewStore()
+		operator := openDatabase(t, store, createInFormat3)
+		putPages(t, operator)
+		issuer, verifier, refuser := openDatabase(t, store), openDatabase(t, store), openDatabase(t, store)
+		earlier := requirePage(t, operator, "", "a")
+		if unsigned, _ := forgeCursor(t, codec.KindCursor, earlier); unsigned != earlier {
+			t.Errorf("cursor=%s before finalization, expected %s, which version 0.5 reads", earlier, unsigned)
+		}
+		requirePage(t, issuer, earlier, "b")
+		mustSucceed(t, admin.FinalizeUpgrade(t.Context(), operator))
+		requirePage(t, verifier, requirePage(t, issuer, "", "a"), "b")
+		requireRefusedPage(t, refuser, earlier, ledger.ErrHistoryUnavailable)
+	})
+}
+
+func TestForgedFeedCursorIsRefusedInDatabaseAndCopies(t *testing.T) {
+	for name, copyDatabase := range databaseCopiers {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				db := openDatabase(t, memstore.NewStore())
+				cursor := putAndReadCursor(t, db, "a")
+				unsigned, resigned := forgeCursor(t, codec.KindFeedCursor, cursor)
+				for generation, expected := range []string{"b", "bb", "bbb"} {
+					if generation > 0 {
+						db = copyDatabase(t, db, admin.ExportOptions{History: true})
+					}
+					until := mustPutValue(t, db, "key", []byte("b")).Timestamp
+					if values, _, err := readFeed(t.Context(), db, cursor, until); err != nil || values != expected {
+						t.Errorf("generation %d: values=%q err=%v, expected %q", generation, values, err, expected)
+					}
+					for _, forged := range []string{unsigned, resigned} {
+						if _, err := db.DivideFeed(t.Context(), 1, forged); !errors.Is(err, ledger.ErrInvalidArgument) {
+							t.Errorf("generation %d: DivideFeed: err=%v, expected ErrInvalidArgument", generation, err)
+						}
+						if _, _, err := readFeed(t.Context(), db, forged, until); !errors.Is(err, ledger.ErrInvalidArgument) {
+							t.Errorf("generation %d: err=%v, expected ErrInvalidArgument", generation, err)
+						}
+					}
+				}
+			})
+		})
+	}
+}
+
+func TestUnsignedFeedCursorOutlastsUpgradeAndRestore(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		db := openDatabase(t, memstore.NewStore(), createInFormat3)
+		cursor := putAndReadCursor(t, db, "a")
+		mustSucceed(t, admin.FinalizeUpgrade(t.Context(), db))
+		for name, copyDatabase := range databaseCopiers {
+			restored := copyDatabase(t, db, admin.ExportOptions{History: true})
+			if values, _, err := readFeed(t.Context(), restored, cursor, mustPutValue(t, restored, "key", []byte("b")).Timestamp); err != nil || values != "b" {
+				t.Errorf("%s: values=%q err=%v, expected \"b\"", name, values, err)
+			}
+		}
+	})
+}
