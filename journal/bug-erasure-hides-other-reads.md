@@ -41,7 +41,7 @@ Version 0.5 listed this as a limit, and its tests required the refusal. Three fl
 | Of a dropped table in a group | The parents from the first to the last with a record, in each compaction step | Those two parent keys, as a start key or an erasure may |
 | Of joined erasures | The parents that match a Bloom filter of 64 bits | Two bits for each erased parent |
 
-With 1,024 erased parents in one head, the joined floors refuse 13 of the 1,024 parents between them. The filter fills as more are joined. The floors of indexes are no longer joined with those of other keys.
+With 1,024 erased parents in one head, the joined floors refuse 13 of the 1,024 parents between them. The 64 latest erasures are not joined, so a running feed or job of other keys is not refused. The filter fills as more are joined. The floors of indexes are no longer joined with those of other keys.
 
 `TestDropEndsEarlierFeedOnlyOfParentWithRecords`, `TestErasureKeepsTokenOfOtherParent` and `TestErasureKeepsEarlierLookupOfOtherValue` require the right result again.
 The last one marks a value with the same first byte as an expected failure: the argument above applies to it. None of this changes the requests of an erasure.

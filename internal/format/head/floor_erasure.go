@@ -180,7 +180,7 @@ func (floors HistoryFloors) limitFloors(maxFloorCount int) HistoryFloors {
 			return floors
 		}
 		if !found {
-			first, second = floors.findClosestNeighbors()
+			first, second = floors.findClosestNeighbors(maxFloorCount / 4)
 		}
 		floors = slices.Concat(floors[:first], floors[first+1:second], floors[second+1:]).AddFloors(floors[first].joinFloor(floors[second]))
 	}
@@ -214,10 +214,19 @@ func (floors HistoryFloors) findOldestOfGroup() (first, second int, found bool) 
 
 // findClosestNeighbors returns two successive erasures with the longest common
 // prefix, and the oldest of those. So the floors of one tenant are joined before any that enclose another tenant.
-func (floors HistoryFloors) findClosestNeighbors() (first, second int) {
+// It skips up to sparedCount of the latest erasures, whose joined floor would refuse running feeds and jobs of other keys.
+func (floors HistoryFloors) findClosestNeighbors(sparedCount int) (first, second int) {
+	var timestamps []uint64
+	for _, floor := range floors {
+		if floor.isErasedRange() {
+			timestamps = append(timestamps, floor.Timestamp)
+		}
+	}
+	slices.Sort(timestamps)
+	maxTimestamp := timestamps[len(timestamps)-1-sparedCount]
 	maxLength, minTimestamp, previous := -1, uint64(0), -1
 	for index, floor := range floors {
-		if !floor.isErasedRange() {
+		if !floor.isErasedRange() || floor.Timestamp > maxTimestamp {
 			continue
 		}
 		if previous >= 0 {

@@ -117,3 +117,18 @@ func TestJoinedFloorsOfParentsSpareMostOtherParents(t *testing.T) {
 		t.Errorf("refusedCount=%d, expected at most 5%% of the %d other parents", refusedCount, parentCount/2)
 	}
 }
+
+func TestLatestErasuresAreNotJoined(t *testing.T) {
+	var floors HistoryFloors
+	addErasure := func(prefix string, timestamp int) {
+		floors = floors.AddFloors(HistoryFloor{Keys: keyrange.ForPrefix(prefix), Timestamp: uint64(timestamp), Removal: RemovalErased}).limitFloors(maxFloorCount)
+	}
+	for index := range maxFloorCount {
+		addErasure(fmt.Sprintf("ka/%03d/", index), 1+index)
+	}
+	addErasure("kcontacts/user-1/", 1000)
+	addErasure("kcontacts/user-3/", 1001)
+	if timestamp := floors.GetMinTimestamp(keyrange.ForPrefix("kcontacts/user-2/"), FloorFilter{}); timestamp != 0 || len(floors) != maxFloorCount {
+		t.Errorf("minTimestamp=%d floorCount=%d, expected 0 and %d", timestamp, len(floors), maxFloorCount)
+	}
+}

@@ -11,6 +11,7 @@ import (
 
 	"github.com/nuvola-fleet/ledger"
 	"github.com/nuvola-fleet/ledger/internal/catalog"
+	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
 	"github.com/nuvola-fleet/ledger/internal/lab/checker"
 	"github.com/nuvola-fleet/ledger/internal/lab/sim/workload"
 	"github.com/nuvola-fleet/ledger/table"
@@ -200,16 +201,24 @@ func (c *deletionTenant) restoreParent() bool {
 		return c.putTokens()
 	}
 	c.state = workload.DrawElement(c.random, snapshots...).cloneState()
-	firstJobID := ""
-	return c.runJob("restore_parent", func(ctx context.Context, db *ledger.DB, jobID string) error {
+	firstJobID, isRefused := "", false
+	isComplete := c.runJob("restore_parent", func(ctx context.Context, db *ledger.DB, jobID string) error {
 		// The holders of the lease never stop, so they may overtake every job that includes it.
 		options := table.RestoreOptions{JobID: jobID}
 		if firstJobID = cmp.Or(firstJobID, jobID); jobID != firstJobID {
 			options.Exclude = []string{accountLeases.GetName()}
 		}
 		_, err := accounts.RestoreParent(ctx, db, c.name, c.state.timestamp, options)
+		keys := keyrange.ForPrefix(getParentPrefix("a", c.name))
+		if isRefused = errors.Is(err, ledger.ErrHistoryUnavailable) && c.run.hasJoinedFloor(keys, uint64(c.state.timestamp)); isRefused {
+			return nil
+		}
 		return err
 	})
+	if isRefused { // The tenant may be partly restored. An erasure leads back to a known state.
+		return c.eraseParent()
+	}
+	return isComplete
 }
 
 func (c *deletionTenant) eraseParent() bool {

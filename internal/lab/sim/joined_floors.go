@@ -16,7 +16,7 @@ import (
 // isRefusedByJoinedFloor reports whether err refuses a call that needs the tenant's history, and a joined floor hides a part of that.
 func (c *tenantClient) isRefusedByJoinedFloor(callName string, err error) bool {
 	return (errors.Is(err, ledger.ErrHistoryUnavailable) || errors.Is(err, table.ErrParentChanged)) && slices.Contains([]string{"restore", "export", "import", "cancel"}, callName) &&
-		c.hasJoinedFloor(keyrange.ForPrefix(getTenantPrefix(c.name)), 0)
+		c.hasJoinedFloor(keyrange.ForPrefix(getParentPrefix("t", c.name)), 0)
 }
 
 // hasJoinedFloor reports whether a head has joined erasures into a floor above timestamp that applies to one of keys. It also covers keys that were not erased.

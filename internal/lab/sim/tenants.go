@@ -127,11 +127,11 @@ func drawTenantBoundary(r workload.Random) string {
 	if r.DrawBool(0.55) {
 		return head.IndexEntryPrefix + encodeTuple(r.DrawInt(1, indexCount), tuple.TextPrefix(fmt.Sprint("<v", r.DrawInt(1, 9))))
 	}
-	parent := getTenantPrefix(strings.Repeat("a", r.DrawInt(1, tenantCount)))
+	parent := getParentPrefix("t", strings.Repeat("a", r.DrawInt(1, tenantCount)))
 	return parent + "r" + encodeTuple("m", r.IntN(tenantMemberCount)) + workload.DrawElement(r, "", "#")
 }
 
-func getTenantPrefix(name string) string {
-	key, _ := tuple.EncodeTuple(tuple.Tuple{"t", 1, name}) // All types are supported.
+func getParentPrefix(groupName, name string) string {
+	key, _ := tuple.EncodeTuple(tuple.Tuple{groupName, 1, name}) // All types are supported.
 	return keyrange.TableNamespace + "g" + key
 }
