@@ -50,6 +50,7 @@ type BulkLoad struct {
 	failure       context.Context
 	recordFailure context.CancelCauseFunc
 	eventCount    atomic.Uint64
+	values        valueDigest
 
 	mutex   sync.Mutex
 	catalog *catalog.Catalog
@@ -205,6 +206,7 @@ func visitRecordEntries(table *catalog.BoundTable, record tree.Entry, addEntry f
 // CreateDatabase stores the staged records as a database, which appears atomically. All but the events have one timestamp, at which
 // the history starts. If two have the same key or unique value, it returns a *BulkDuplicatesError and writes nothing. It returns
 // ledger.ErrKeyExists if store has another database. After any other error, or a crash, a call with the same job ID and records resumes.
+// If a codec then returns other bytes for the same values, the call stores all records again.
 func (l *BulkLoad) CreateDatabase(ctx context.Context, store objectstore.Store, options ...ledger.Option) error {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
@@ -221,16 +223,20 @@ func (l *BulkLoad) CreateDatabase(ctx context.Context, store objectstore.Store, 
 	}
 	starts := slices.Sorted(maps.Keys(sorters))
 	return storeio.UseClient(ctx, store, options, func(client *storeio.Client) error {
-		digests, duplicates := make([][]byte, len(starts)), make([]duplicateCollector, len(starts))
+		digests, keyDigests, duplicates := make([][]byte, len(starts)), make([][]byte, len(starts)), make([]duplicateCollector, len(starts))
 		err := background.RunParallel(ctx, len(starts), func(ctx context.Context, index int) (err error) {
-			digests[index], err = l.checkPartition(ctx, starts[index], sorters[starts[index]], &duplicates[index])
+			digests[index], keyDigests[index], err = l.checkPartition(ctx, starts[index], sorters[starts[index]], &duplicates[index])
 			return err
 		})
 		if err = cmp.Or(err, joinDuplicates(duplicates, l.options.MaxDuplicateCount)); err != nil {
 			return err
 		}
 		digest := sha256.Sum256(slices.Concat(digests...))
-		_, err = load.Request{ID: l.options.JobID, Kind: load.KindLoad, InputDigest: digest[:]}.RunJob(ctx, client, func(ctx context.Context, job *load.Job) ([]string, json.RawMessage, error) {
+		request := load.Request{ID: l.options.JobID, Kind: load.KindLoad, InputDigest: digest[:], ContentDigest: slices.Concat(encodedCatalog, l.values.getSum(), slices.Concat(keyDigests...))}
+		_, err = request.RunJob(ctx, client, func(ctx context.Context, job *load.Job) ([]string, json.RawMessage, error) {
+			if job.Result != nil { // An earlier call has stored every partition.
+				return starts, nil, nil
+			}
 			return starts, nil, l.writePartitions(ctx, job.Load, tree.TransactionID(digest[:]), starts, sorters)
 		})
 		return err
@@ -248,23 +254,24 @@ func (l *BulkLoad) visitPartition(ctx context.Context, start string, sorter *bul
 	return sorter.VisitEntries(ctx, func(entry tree.Entry) error { return visit(numberer.numberEvent(entry)) })
 }
 
-// checkPartition returns the digest of the entries of sorter, and adds those with one key to duplicates.
-func (l *BulkLoad) checkPartition(ctx context.Context, start string, sorter *bulk.Sorter, duplicates *duplicateCollector) ([]byte, error) {
-	hash := sha256.New()
+// checkPartition returns the digests of the entries of sorter and of their keys, and adds those with one key to duplicates.
+func (l *BulkLoad) checkPartition(ctx context.Context, start string, sorter *bulk.Sorter, duplicates *duplicateCollector) (digest, keyDigest []byte, err error) {
+	hash, keyHash := sha256.New(), sha256.New()
 	duplicates.load = l
 	var e codec.Encoder
-	err := l.visitPartition(ctx, start, sorter, func(entry tree.Entry) error {
+	err = l.visitPartition(ctx, start, sorter, func(entry tree.Entry) error {
 		if duplicates.addEntry(entry); entry.Key == catalog.Key {
 			entry.Value = l.catalog.EncodeAsFormat3() // A load that version 0.5 has begun must get the same digest.
 		}
 		e.Bytes = e.Bytes[:0]
 		e.PutString(entry.Key)
+		keyHash.Write(e.Bytes)
 		e.PutString(entry.Value)
 		hash.Write(e.Bytes)
 		return nil
 	})
 	duplicates.addEntry(tree.Entry{})
-	return hash.Sum(nil), err
+	return hash.Sum(nil), keyHash.Sum(nil), err
 }
 
 func (l *BulkLoad) writePartitions(ctx context.Context, target bulk.Load, transaction tree.TransactionID, starts []string, sorters map[string]*bulk.Sorter) error {

@@ -16,7 +16,7 @@ import (
 // StageRecord adds a record to load, with its entries in the declared indexes. It does not retain value.
 // An error fails the whole load. It may concern an earlier record, because index functions run in the background.
 func (t *Table[K, V]) StageRecord(load *BulkLoad, key K, value V) error {
-	write, err := t.listing.records.encodeWrite(head.OperationInsert, key, value)
+	write, err := t.listing.records.encodeStagedWrite(load, head.OperationInsert, key, value)
 	if err == nil {
 		err = load.addRecord(t.declaration, write)
 	}
@@ -26,7 +26,7 @@ func (t *Table[K, V]) StageRecord(load *BulkLoad, key K, value V) error {
 // StageEvent adds an event to load, as if it had been appended to stream at commitTime, which must be in the past. Events are
 // ordered by their times, in microseconds, and then by the order of these calls. Errors are as in Table.StageRecord.
 func (l *Log[K, V]) StageEvent(load *BulkLoad, stream K, commitTime time.Time, event V) error {
-	write, err := l.records.encodeWrite(head.OperationAppend, stream, event)
+	write, err := l.records.encodeStagedWrite(load, head.OperationAppend, stream, event)
 	if err == nil && (commitTime.Before(time.UnixMicro(1)) || commitTime.After(time.Now())) {
 		err = fmt.Errorf("%w: an event of %s has commitTime=%v, expected a time between 1970 and now", ledger.ErrInvalidArgument, l.records.describeRecord(write.Key), commitTime)
 	}
@@ -43,7 +43,7 @@ func (l *Log[K, V]) StageEvent(load *BulkLoad, stream K, commitTime time.Time, e
 // StageValue gives key the sum value in load. Errors, a repeated key included, are as in Table.StageRecord.
 func (c *Counter[K]) StageValue(load *BulkLoad, key K, value int64) error {
 	records := c.listing.records
-	write, err := records.encodeWrite(head.OperationInsert, key, value)
+	write, err := records.encodeStagedWrite(load, head.OperationInsert, key, value)
 	if err == nil {
 		err = load.addValue(records.Prefix, records.name, write)
 	}

@@ -3,6 +3,7 @@
 //
 // Invariants:
 //   - The first call with an ID fixes the input, the parameters, the database ID and the load time.
+//     Only a restart, before the job has a result, replaces the last two and the encoding of the input.
 //   - A job is completed if and only if the descriptor of the location has its database ID.
 //   - A job stores its result, with a conditional PUT, before it may store the descriptor. A cancellation needs a
 //     record without a result, so no paused process creates the database of a canceled job.
@@ -37,11 +38,13 @@ const (
 // cancellationPollInterval bounds the work of a process after the cancellation of its job.
 const cancellationPollInterval = 5 * time.Second
 
-// Request is one call of a job. Calls with the same ID must have the same Kind and InputDigest.
+// Request is one call of a job. Calls with the same ID must have the same Kind, and the same InputDigest or ContentDigest.
 type Request struct {
 	ID          string
 	Kind        jobs.Kind
 	InputDigest []byte
+	// ContentDigest, if set, identifies the input apart from its encoding. A call with another encoding restarts the job.
+	ContentDigest []byte
 	// Parameters and FormatVersion are stored by the first call. Those of the others are ignored.
 	Parameters json.RawMessage
 	// FormatVersion is the storage format of the database, from 3, or 0 for the current one.
@@ -53,7 +56,14 @@ type Runner func(ctx context.Context, job *Job) (starts []string, result json.Ra
 
 // newRecord salts the digest with the ID, as package jobs does.
 func (r Request) newRecord() record {
-	return record{ID: r.ID, Kind: r.Kind, InputDigest: fmt.Sprintf("%x", sha256.Sum256(append([]byte(r.ID+" "), r.InputDigest...))), Parameters: r.Parameters}
+	saltDigest := func(digest []byte) string {
+		return fmt.Sprintf("%x", sha256.Sum256(append([]byte(r.ID+" "), digest...)))
+	}
+	created := record{ID: r.ID, Kind: r.Kind, InputDigest: saltDigest(r.InputDigest), Parameters: r.Parameters}
+	if r.ContentDigest != nil {
+		created.ContentDigest = saltDigest(r.ContentDigest)
+	}
+	return created
 }
 
 // FindJob returns the job that an earlier call of r has started, or nil. A canceled one gives jobs.ErrCanceled.
@@ -66,7 +76,7 @@ func (r Request) FindJob(ctx context.Context, client *storeio.Client) (*Job, err
 		return nil, err
 	case job.Kind != r.Kind:
 		return nil, fmt.Errorf("%w: job %q has the kind %s, and this call has %s", jobs.ErrIDReused, r.ID, job.Kind, r.Kind)
-	case job.InputDigest != r.newRecord().InputDigest:
+	case job.InputDigest != r.newRecord().InputDigest && (job.ContentDigest == "" || job.ContentDigest != r.newRecord().ContentDigest):
 		return nil, fmt.Errorf("%w: job %q has other input or options", jobs.ErrIDReused, r.ID)
 	case job.State == jobs.StateCanceled:
 		return nil, job.newCanceledError()
@@ -101,10 +111,25 @@ func (r Request) startJob(ctx context.Context, client *storeio.Client) (*Job, er
 	return r.FindJob(ctx, client)
 }
 
+// restartJob gives job a new database ID. Beside the objects of another encoding, its database would keep unreferenced ones, which no erasure finds.
+func (r Request) restartJob(ctx context.Context, job *Job) (*Job, error) {
+	encoded, err := json.Marshal(r.newRecord())
+	if err == nil {
+		err = job.RestartLoad(ctx, encoded)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return r.FindJob(ctx, job.Client)
+}
+
 // RunJob starts the job of r or resumes it, and creates the database. If the job has
 // completed, it returns the stored result. If the location has another database, the error is failure.ErrKeyExists.
 func (r Request) RunJob(ctx context.Context, client *storeio.Client, run Runner) (json.RawMessage, error) {
 	job, err := r.startJob(ctx, client)
+	for err == nil && job.State == jobs.StateRunning && job.Result == nil && job.InputDigest != r.newRecord().InputDigest {
+		job, err = r.restartJob(ctx, job)
+	}
 	switch {
 	case err != nil:
 		return nil, err
@@ -113,6 +138,7 @@ func (r Request) RunJob(ctx context.Context, client *storeio.Client, run Runner)
 	case job.State == jobs.StateCompleted:
 		return job.Result, nil
 	}
+	own := job.Load
 	starts, result, err := job.runUntilCanceled(ctx, run)
 	if err == nil {
 		err = job.updateRecord(ctx, func(stored *record) { stored.Result = result })
@@ -121,7 +147,9 @@ func (r Request) RunJob(ctx context.Context, client *storeio.Client, run Runner)
 	}
 	switch {
 	case job.IsCanceled:
-		return nil, errors.Join(job.newCanceledError(), job.ReclaimObjects(ctx))
+		return nil, errors.Join(job.newCanceledError(), own.ReclaimObjects(ctx))
+	case job.Record.DatabaseID != own.Record.DatabaseID:
+		return nil, errors.Join(fmt.Errorf("%w: a concurrent call has restarted job %q", failure.ErrRetryable, r.ID), own.ReclaimObjects(ctx))
 	case err != nil:
 		return nil, err
 	}
@@ -129,9 +157,10 @@ func (r Request) RunJob(ctx context.Context, client *storeio.Client, run Runner)
 }
 
 func (j *Job) runUntilCanceled(ctx context.Context, run Runner) ([]string, json.RawMessage, error) {
+	databaseID := j.Record.DatabaseID
 	ctx, cancel := context.WithCancel(ctx)
 	defer background.StartPeriodic(ctx, cancellationPollInterval, func() bool {
-		if current, err := readJob(ctx, j.Client, getRecordName(j.ID)); err == nil && current.IsCanceled {
+		if current, err := readJob(ctx, j.Client, getRecordName(j.ID)); err == nil && (current.IsCanceled || current.Record.DatabaseID != databaseID) {
 			cancel()
 		}
 		return true
@@ -150,7 +179,7 @@ func CancelJob(ctx context.Context, client *storeio.Client, id string) (*Job, er
 	if err != nil {
 		return nil, err
 	}
-	if job.State == jobs.StateRunning {
+	for job.State == jobs.StateRunning && job.Result == nil && !job.IsCanceled {
 		if err := job.updateRecord(ctx, func(stored *record) { stored.IsCanceled = true }); err != nil {
 			return nil, err
 		}

@@ -24,12 +24,13 @@ func getRecordName(id string) string {
 
 // record is the JSON in bulk.Record.Job. It changes once: it gets either Result or IsCanceled.
 type record struct {
-	ID          string          `json:"id"`
-	Kind        jobs.Kind       `json:"kind"`
-	InputDigest string          `json:"input_digest"`
-	Parameters  json.RawMessage `json:"parameters,omitempty"`
-	Result      json.RawMessage `json:"result,omitempty"`
-	IsCanceled  bool            `json:"is_canceled,omitempty"`
+	ID            string          `json:"id"`
+	Kind          jobs.Kind       `json:"kind"`
+	InputDigest   string          `json:"input_digest"`
+	ContentDigest string          `json:"content_digest,omitempty"`
+	Parameters    json.RawMessage `json:"parameters,omitempty"`
+	Result        json.RawMessage `json:"result,omitempty"`
+	IsCanceled    bool            `json:"is_canceled,omitempty"`
 }
 
 // Job is one process's view of a stored job.
@@ -56,7 +57,7 @@ func readJob(ctx context.Context, client *storeio.Client, name string) (job *Job
 	return job, job.decodeRecord()
 }
 
-// updateRecord stores change, unless the record has had its one change. Either way, j then has the stored record.
+// updateRecord stores change, unless the record has had its one change, or a restart has replaced it. Either way, j then has the stored record.
 func (j *Job) updateRecord(ctx context.Context, change func(*record)) error {
 	if j.Result != nil || j.IsCanceled {
 		return nil

@@ -84,6 +84,23 @@ func (r *Record) ReplaceJob(ctx context.Context, client *storeio.Client, job []b
 	return r.decodeRecord(object)
 }
 
+// RestartLoad stores job with a new database ID and load time, unless the record has changed since it was read.
+// A copy of the record lets ReclaimAbandonedLoads find the objects of l, including those that a paused process stores later.
+func (l Load) RestartLoad(ctx context.Context, job []byte) (err error) {
+	if err := l.Client.CreateObject(ctx, RecordPrefix+"replaced-"+hex.EncodeToString(l.Record.DatabaseID[:]), l.Record.encodeRecord()); err != nil {
+		return err
+	}
+	next := l.Record
+	l.Client.Settings.FillRandom(next.DatabaseID[:])
+	if next.LoadTime, err = l.Client.ReadReportedMicros(ctx, storeio.NewNames(next.DatabaseID)); err != nil {
+		return err
+	}
+	if err := next.ReplaceJob(ctx, l.Client, job); err != nil || next.DatabaseID == l.Record.DatabaseID {
+		return err
+	}
+	return l.ReclaimObjects(ctx)
+}
+
 // RegisterLoad stores the record of a load whose caller has chosen id. Every call for id returns the wall time of the first.
 func RegisterLoad(ctx context.Context, client *storeio.Client, id storeio.DatabaseID) (loadTime uint64, err error) {
 	name := RecordPrefix + hex.EncodeToString(id[:])
