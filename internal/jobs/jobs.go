@@ -32,12 +32,12 @@ import (
 // Package ledger documents these errors.
 var (
 	ErrIDReused   = fmt.Errorf("%w: the job ID was used for a different operation", failure.ErrInvalidArgument)
-	ErrSuperseded = errors.New("a later job has superseded the job")
-	ErrCanceled   = errors.New("the job was canceled")
+	ErrSuperseded = failure.NewLoggableError("a later job has superseded the job")
+	ErrCanceled   = failure.NewLoggableError("the job was canceled")
 )
 
 // ErrStateChanged is the error of a batch whose job has left its state. RunJob replaces it with the job's outcome.
-var ErrStateChanged = errors.New("another call has changed the state of the job")
+var ErrStateChanged = failure.NewLoggableError("another call has changed the state of the job")
 
 // Job is one instance's view of a stored job. It is immutable, and safe for concurrent use.
 type Job struct {

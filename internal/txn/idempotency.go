@@ -18,7 +18,6 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/format/tree"
 	"github.com/nuvola-fleet/ledger/internal/partition"
 	"github.com/nuvola-fleet/ledger/internal/policy"
-	"github.com/nuvola-fleet/ledger/objectstore"
 )
 
 var (
@@ -156,14 +155,13 @@ func (c *call) acknowledgeReplay(ctx context.Context) (Commit, error) {
 	return c.newAttempt().acknowledgeCommit(ctx, replay)
 }
 
-// usesUpKey reports whether outcome, that of a failed call, is a failed condition or the application's own
-// decision. The other classes, which a closure can pass on, mean that the request could not be executed.
+// usesUpKey reports whether outcome, that of a failed call, is an answer about the data or the application's own decision.
+// The error of a merge function is such a decision, whatever it wraps, unless it asks the caller to retry.
 func usesUpKey(outcome error) bool {
-	return !slices.ContainsFunc([]error{
-		failure.ErrRetryable, failure.ErrUnknownOutcome, failure.ErrClosed, failure.ErrInvalidArgument, failure.ErrTooLarge, failure.ErrHistoryUnavailable,
-		failure.ErrCorrupt, failure.ErrNewerFormat, failure.ErrUpgradePending, failure.ErrUnsafeStore, failure.ErrIndexNotReady, failure.ErrSchemaMismatch,
-		objectstore.ErrRejected, context.Canceled, context.DeadlineExceeded,
-	}, func(class error) bool { return errors.Is(outcome, class) })
+	if errors.As(outcome, new(*mergeError)) {
+		return !errors.Is(outcome, failure.ErrRetryable)
+	}
+	return !failure.IsExecutionError(outcome)
 }
 
 // startLoadingFirstView reads the record's head beside the closure. The plan of the commit shares that GET.

@@ -2,13 +2,21 @@
 // ledger and table re-export and document them.
 package failure
 
-import "fmt"
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/nuvola-fleet/ledger/objectstore"
+)
 
 // Error classes, to be tested with errors.Is.
 var (
-	ErrNotFound         = NewLoggableError("key not found")
-	ErrKeyExists        = NewLoggableError("key exists")
-	ErrConditionFailed  = NewLoggableError("condition failed")
+	// These three are answers about the data. Every other class is an executionError.
+	ErrNotFound        = MarkLoggable(errors.New("key not found"))
+	ErrKeyExists       = MarkLoggable(errors.New("key exists"))
+	ErrConditionFailed = MarkLoggable(errors.New("condition failed"))
+
 	ErrRetryable        = NewLoggableError("not applied, safe to retry")
 	ErrUnknownOutcome   = NewLoggableError("commit outcome is unknown")
 	ErrCorrupt          = NewLoggableError("stored data is corrupt")
@@ -42,6 +50,17 @@ var (
 	// ErrNotInPartialView means that a part of a head's revision, which a peer had, is no longer available.
 	ErrNotInPartialView = fmt.Errorf("%w: the revision's partial view lacks the requested part", ErrReclaimed)
 )
+
+// executionError is a class of errors which mean that a request could not be executed.
+type executionError struct{ text string }
+
+func (e *executionError) Error() string { return e.text }
+
+// IsExecutionError reports whether err wraps an error of Ledger, the store or a context, other than ErrNotFound, ErrKeyExists and ErrConditionFailed.
+func IsExecutionError(err error) bool {
+	return errors.As(err, new(*executionError)) || errors.As(err, new(*ObjectError)) ||
+		errors.Is(err, objectstore.ErrRejected) || errors.Is(err, context.Canceled) || errors.Is(err, context.DeadlineExceeded)
+}
 
 // ObjectError names the object that could not be read or decoded.
 type ObjectError struct {

@@ -20,8 +20,8 @@ func (e *loggableError) Unwrap() error { return e.error }
 // MarkLoggable lets FormatForLog return the whole text of err, which must not depend on keys, values or credentials.
 func MarkLoggable(err error) error { return &loggableError{err} }
 
-// NewLoggableError is errors.New with MarkLoggable.
-func NewLoggableError(text string) error { return MarkLoggable(errors.New(text)) }
+// NewLoggableError returns a new class of errors, with MarkLoggable. IsExecutionError reports it.
+func NewLoggableError(text string) error { return MarkLoggable(&executionError{text}) }
 
 // FormatForLog returns the parts of err that are known to have no keys, values or credentials: those of MarkLoggable,
 // the failures of objects and connections, and the cause of a delay. An error of any other type contributes only that type.

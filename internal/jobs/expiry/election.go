@@ -42,12 +42,18 @@ type electionState struct {
 	heartbeatMicros int64
 	// probeCount counts the probes of all followers.
 	probeCount uint64
+	// followerMicros sums, over the probes since probeCount was sumStartCount, the time since the follower's previous counted probe.
+	// It so grows at the rate of the count of followers that exist at once. Version 0.5 drops it, which restarts the sum.
+	followerMicros, sumStartCount uint64
+	// isProvisional means that the leader has just started and has sent no heartbeat. It may be a short-lived process.
+	isProvisional bool
 }
 
 // candidate is one instance's part in the election.
 //
 // The followers probe the object to detect a dead leader. Each finds the count of the others' probes since its own last one, and sets
 // its interval so that all together probe once per fleetProbeInterval. The request rate so does not depend on the count of instances.
+// New followers probe more often, so the interval is also at most fleetProbeInterval for each follower that exists at once.
 type candidate struct {
 	*sweeper
 	store *storeio.Client
@@ -58,6 +64,8 @@ type candidate struct {
 	// probed is the state after the last probe, at probedAt. heartbeatSeenAt is when its heartbeat was first read.
 	probed                    electionState
 	probedAt, heartbeatSeenAt time.Time
+	// countedAt is the time up to which followerMicros includes this follower.
+	countedAt, declaredAt time.Time
 }
 
 // declaredIndexes has the names of the objects of the instance's candidates.
@@ -77,7 +85,7 @@ func DeclareExpiry(e *engine.Engine, index *catalog.IndexDeclaration) error {
 	if _, isDeclared := engine.GetExtensionState[declaredIndexes](e).names.LoadOrStore(name, true); isDeclared {
 		return fmt.Errorf("%w: an expiry is already declared for %v", failure.ErrInvalidArgument, index)
 	}
-	c := &candidate{sweeper: s, store: store, name: name, id: max(store.Settings.GetRandom(), 1), probeInterval: fleetProbeInterval}
+	c := &candidate{sweeper: s, store: store, name: name, id: max(store.Settings.GetRandom(), 1), probeInterval: fleetProbeInterval, countedAt: time.Now(), declaredAt: time.Now()}
 	store.Tasks.StartGoroutine(c.runUntilClosed)
 	return nil
 }
@@ -88,6 +96,7 @@ func (c *candidate) runUntilClosed(ctx context.Context) {
 		isLeader, err := c.probeLeader(ctx)
 		if isLeader {
 			err = c.runAsLeader(ctx)
+			c.countedAt = time.Now()
 		}
 		// After a failed pass, the lag grows until a probe finds that another instance works.
 		if err == nil {
@@ -120,6 +129,9 @@ func (c *candidate) updateState(ctx context.Context, edit func(*electionState) b
 	e.PutInt(state.heartbeatMicros)
 	e.PutUint(state.probeCount)
 	e.PutUint(c.store.Settings.GetRandom())
+	e.PutUint(state.followerMicros)
+	e.PutUint(state.sumStartCount)
+	e.PutBool(state.isProvisional)
 	object, isStored, err = c.store.SwapObject(ctx, storeio.Swap{Name: c.name, Body: codec.SealEnvelope(codec.KindSchedule, e.Bytes), ExpectedETag: object.ETag})
 	if !isStored {
 		state = decodeState(object.Body)
@@ -133,7 +145,12 @@ func decodeState(body []byte) electionState {
 	if err != nil {
 		return electionState{}
 	}
-	return electionState{d.GetUint(), d.GetInt(), d.GetUint()}
+	state := electionState{leaderID: d.GetUint(), heartbeatMicros: d.GetInt(), probeCount: d.GetUint()}
+	d.GetUint() // The nonce.
+	if state.sumStartCount = state.probeCount; d.GetRemainingSize() > 0 {
+		state.followerMicros, state.sumStartCount, state.isProvisional = d.GetUint(), d.GetUint(), d.GetBool()
+	}
+	return state
 }
 
 func (c *candidate) getConfirmedMicros() int64 {
@@ -141,26 +158,41 @@ func (c *candidate) getConfirmedMicros() int64 {
 	return now.UnixMicro()
 }
 
-// probeLeader counts a probe, and reports whether the instance has replaced a leader that has resigned or looks dead.
+// probeLeader counts a probe, and reports whether the instance has replaced a leader that has resigned, looks dead or is provisional.
+// The first probe of a follower only reads, so short-lived processes do not compete with the others' PUTs.
 func (c *candidate) probeLeader(ctx context.Context) (isLeader bool, err error) {
+	startedAt, isFirst := time.Now(), c.probedAt.IsZero()
+	isNew := startedAt.Sub(c.declaredAt) < leaderTimeout
 	state, isStored, err := c.updateState(ctx, func(state *electionState) bool {
 		now := c.getConfirmedMicros()
 		// The monotonic clock ends a heartbeat that is in the future by this instance's clocks.
 		isUnchanged := state.heartbeatMicros == c.probed.heartbeatMicros && time.Since(c.heartbeatSeenAt) > leaderTimeout
-		if state.probeCount++; state.leaderID == 0 || now-state.heartbeatMicros > leaderTimeout.Microseconds() || isUnchanged {
-			state.leaderID, state.heartbeatMicros = c.id, now
+		if state.leaderID == 0 || now-state.heartbeatMicros > leaderTimeout.Microseconds() || isUnchanged || state.isProvisional && !isNew {
+			state.leaderID, state.heartbeatMicros, state.isProvisional = c.id, now, isNew
+		} else if isFirst {
+			return false
 		}
+		state.probeCount++
+		state.followerMicros += uint64(startedAt.Sub(c.countedAt).Microseconds())
 		return true
 	})
 	if err != nil {
 		return false, err
 	}
+	if isStored {
+		c.countedAt = startedAt
+	}
 	switch {
+	case isFirst:
 	case !isStored: // Above the rate that one object takes, the count misses probes.
 		c.probeInterval *= 2
-	case !c.probedAt.IsZero() && state.probeCount > c.probed.probeCount:
+	case state.probeCount > c.probed.probeCount:
 		fleetRate := float64(state.probeCount-c.probed.probeCount) / time.Since(c.probedAt).Seconds()
 		c.probeInterval = time.Duration(float64(c.probeInterval) * min(fleetRate*fleetProbeInterval.Seconds(), maxProbeIntervalGrowth))
+		if state.sumStartCount == c.probed.sumStartCount {
+			followerCount := float64(state.followerMicros-c.probed.followerMicros) / float64(max(time.Since(c.probedAt).Microseconds(), 1))
+			c.probeInterval = time.Duration(min(float64(c.probeInterval), followerCount*float64(fleetProbeInterval)))
+		}
 	}
 	if state.heartbeatMicros != c.probed.heartbeatMicros {
 		c.heartbeatSeenAt = time.Now()
@@ -190,7 +222,7 @@ func (c *candidate) runAsLeader(ctx context.Context) error {
 	renewLeadership := func() bool {
 		if startedAt := time.Now(); startedAt.Sub(heartbeatAt) >= heartbeatInterval {
 			state, isStored, err := c.updateState(ctx, func(state *electionState) bool {
-				state.heartbeatMicros = c.getConfirmedMicros()
+				state.heartbeatMicros, state.isProvisional = c.getConfirmedMicros(), false
 				return state.leaderID == c.id
 			})
 			if isLeader = err == nil && state.leaderID == c.id; isStored {

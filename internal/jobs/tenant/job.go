@@ -7,6 +7,7 @@ import (
 	"fmt"
 
 	"github.com/nuvola-fleet/ledger"
+	"github.com/nuvola-fleet/ledger/internal/base/failure"
 	"github.com/nuvola-fleet/ledger/internal/catalog"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
@@ -25,7 +26,7 @@ import (
 //   - A call that its check refuses stores no job, and stops no other one.
 
 // ErrParentChanged is documented in package table.
-var ErrParentChanged = errors.New("another call has changed the parent")
+var ErrParentChanged = failure.NewLoggableError("another call has changed the parent")
 
 func init() {
 	handler := jobs.Handler{Revert: revertChanges, CheckRevert: checkCancellation, ExplainError: explainError}
