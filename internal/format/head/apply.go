@@ -237,9 +237,10 @@ func (h *Head) evaluateRequest(ctx context.Context, r *Request, environment *Env
 	}
 	var writes []TentativeWrite
 	var firstRejection Rejection
+	reads := readKeys{reads: r.Reads}
 	for rest := r.Writes; len(rest) > 0; {
 		count := CountWritesToKey(rest)
-		write, rejection, err := h.evaluateKey(ctx, r, rest[:count], environment)
+		write, rejection, err := h.evaluateKey(ctx, r, rest[:count], &reads, environment)
 		if rest[0].Operation != OperationCheckLegacy {
 			writes = append(writes, write)
 		}
@@ -286,7 +287,7 @@ func (h *Contents) isCheckedBySender(ctx context.Context, r *Request, write *Wri
 }
 
 // evaluateKey evaluates all writes of r to one key.
-func (h *Head) evaluateKey(ctx context.Context, r *Request, writes []Write, environment *Environment) (TentativeWrite, Rejection, error) {
+func (h *Head) evaluateKey(ctx context.Context, r *Request, writes []Write, reads *readKeys, environment *Environment) (TentativeWrite, Rejection, error) {
 	first := &writes[0]
 	entry, found := h.FindBufferedVersion(first.Key)
 	if !found && !first.IsUnconditional() && !h.isCheckedBySender(ctx, r, first, environment.Nodes) {
@@ -305,7 +306,7 @@ func (h *Head) evaluateKey(ctx context.Context, r *Request, writes []Write, envi
 			return TentativeWrite{}, rejection, nil
 		}
 	}
-	if r.hasReadOf(first.Key) {
+	if reads.containsKey(first.Key) {
 		value.Flags |= FlagReadModifyWrite
 	}
 	return TentativeWrite{
@@ -314,8 +315,4 @@ func (h *Head) evaluateKey(ctx context.Context, r *Request, writes []Write, envi
 		IsStackable: r.IsStackable && first.IsUnconditional() && !first.IsRangeDeletion(),
 		End:         first.End, IncludesRecords: first.Operation == OperationDeleteRangeAndRecords, Filter: first.Filter,
 	}, Rejection{}, nil
-}
-
-func (r *Request) hasReadOf(key string) bool {
-	return slices.ContainsFunc(r.Reads, func(read Read) bool { return read.Keys.ContainsKey(key) })
 }

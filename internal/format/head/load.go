@@ -114,9 +114,10 @@ func (h *Head) recordLoad(r *Request, environment *Environment) {
 // IsSerialUpdate reports whether r reads and rewrites the head's newest version.
 // Such requests cannot share a PUT, so they are no reason to combine or split.
 func (h *Contents) IsSerialUpdate(r *Request) bool {
+	reads := readKeys{reads: r.Reads}
 	return len(r.Reads) > 0 && slices.ContainsFunc(r.Writes, func(write Write) bool {
 		entry, found := h.FindBufferedVersion(write.Key)
-		return found && entry.Timestamp == h.MaxCommitTimestamp && entry.Flags&FlagReadModifyWrite != 0 && r.hasReadOf(write.Key)
+		return found && entry.Timestamp == h.MaxCommitTimestamp && entry.Flags&FlagReadModifyWrite != 0 && reads.containsKey(write.Key)
 	})
 }
 
