@@ -70,7 +70,7 @@ func readLastEvents(batch *jobs.Batch, keys keyrange.Set) error {
 	return err
 }
 
-// eventHistory reads the versions up to timestamp. A missing version can only add a marker.
+// eventHistory reads the versions up to timestamp.
 type eventHistory struct {
 	reader    read.Reader
 	timestamp uint64
@@ -133,7 +133,9 @@ func (h eventHistory) listAbsences(ctx context.Context, position string) (absenc
 // hasValue reports whether one of keys has got a value during period. The scan skips the subtrees of other times.
 func (h eventHistory) hasValue(ctx context.Context, keys keyrange.Range, period absence) (hasValue bool, _ error) {
 	_, _, err := h.reader.ScanVersionsAfter(ctx, keys, period.startTimestamp, period.endTimestamp-1, func(version tree.Entry) bool {
-		hasValue = !version.IsTombstone() && version.Timestamp > period.startTimestamp
+		// A trim can leave only the deletion of an event, whose position has the time of its append.
+		_, appendTimestamp, _ := head.ParseAppendKey(version.Key)
+		hasValue = version.Timestamp > period.startTimestamp && (!version.IsTombstone() || appendTimestamp > period.startTimestamp && !streams.IsMarkerKey(version.Key))
 		return !hasValue
 	})
 	return hasValue, err

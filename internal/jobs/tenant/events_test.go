@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/nuvola-fleet/ledger"
 	"github.com/nuvola-fleet/ledger/admin"
@@ -141,6 +142,23 @@ func TestConsumerIsRefusedBeforeFlushOfReturnMarker(t *testing.T) {
 		c := &consumer{fixture: f}
 		f.requireError(c.consumeEvents(), nil)
 		f.requireError(call(f.db, "restore"), nil)
+		c.requireRefusal()
+	})
+}
+
+func TestConsumerIsRefusedAfterImportWritesBehindTrimmedEvent(t *testing.T) {
+	runInDatabase(t, func(f *fixture) {
+		source := newFixture(f.t)
+		source.appendEvents(1)
+		call := f.newImport(source.exportParent())
+		time.Sleep(time.Second)
+		f.appendEvents(1)
+		c := &consumer{fixture: f}
+		f.requireError(c.consumeEvents(), nil)
+		f.commitWrites(func(tx *ledger.Tx) { audit.DeleteStream(tx, "acme") })
+		f.requireError(audit.DeclareRetention(f.db, ledger.Retention{HistoryAge: time.Hour}), nil)
+		f.applyRetention(time.Hour)
+		f.requireError(call(f.db, "import"), nil)
 		c.requireRefusal()
 	})
 }
