@@ -47,8 +47,11 @@ func (t *Table[K, V]) DeleteRangeInBatches(ctx context.Context, db *ledger.DB, q
 			c, err = catalog.LoadCatalog(ctx, deleter.Engine)
 			return err
 		})
-		if err != nil || c.Tables[t.GetName()] == nil {
+		if err != nil {
 			return err
+		}
+		if c.Tables[t.GetName()] == nil { // An unfinished import may be about to create it.
+			return deleter.NotifyJobs(ctx, scan.Keys)
 		}
 		return deleter.DeleteRange(ctx, scan)
 	})

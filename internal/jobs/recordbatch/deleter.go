@@ -39,7 +39,7 @@ func (d *Deleter) GetRoundSize() int { return roundWidth * max(d.batchSize, cata
 // DeleteRange deletes the records of scan, each of which has existed during the call.
 func (d *Deleter) DeleteRange(ctx context.Context, scan read.Scan) error {
 	if scan.Limit == 0 {
-		if err := d.repeatRevertibleDeletions(ctx, scan.Keys); err != nil {
+		if err := d.NotifyJobs(ctx, scan.Keys); err != nil {
 			return err
 		}
 	}
@@ -68,11 +68,11 @@ func (d *Deleter) DeleteRange(ctx context.Context, scan read.Scan) error {
 		return err
 	}
 	// A job may have started during the call, and have deleted records before their page was read.
-	return d.repeatRevertibleDeletions(ctx, passedKeys)
+	return d.NotifyJobs(ctx, passedKeys)
 }
 
-// repeatRevertibleDeletions keeps the unfinished jobs, and their cancellations, from writing the absent records in scope.
-func (d *Deleter) repeatRevertibleDeletions(ctx context.Context, scope keyrange.Range) (err error) {
+// NotifyJobs keeps the unfinished jobs, and their cancellations, from writing the absent records in scope.
+func (d *Deleter) NotifyJobs(ctx context.Context, scope keyrange.Range) (err error) {
 	for hasMore := true; hasMore && err == nil; {
 		_, err = jobs.CommitTransaction(ctx, d.Engine, func(run *engine.Run) error {
 			keys, err := indexing.NewRangeDeletion(d.Table, scope).NotifyJobsInBatch(run, maxBatchSize)

@@ -177,3 +177,15 @@ func TestImportResumesInCopyWithoutHistory(t *testing.T) {
 		})
 	}
 }
+
+func TestImportKeepsDeletionInTableThatItHasYetToCreate(t *testing.T) {
+	runInDatabase(t, func(f *fixture) {
+		source := newFixture(f.t)
+		source.putMembers(0, 1, "imported")
+		call := f.newImport(source.exportParent())
+		f.interruptJob("import", call, func() bool { return getError(admin.GetJob(f.t.Context(), f.db, "import")) == nil })
+		f.requireError(f.members.DeleteRangeInBatches(f.t.Context(), f.db, acmeQuery), nil)
+		f.requireError(call(f.db, "import"), table.ErrParentChanged)
+		f.requireNames(map[string]int{})
+	})
+}
