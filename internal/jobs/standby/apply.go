@@ -17,6 +17,7 @@ const maxCopySize, maxUploadCount = 1 << 20, 32
 
 // applyPass finishes r.pass, however much of it other processes have applied, and starts its purges.
 func (r *Replica) applyPass(ctx context.Context) error {
+	r.partitions.RecordReachedTimestamp(r.pass.Timestamp) // The primary's clocks may be ahead of this instance's.
 	var purges block
 	var floors []head.HistoryFloor
 	purgeSize := 0

@@ -358,7 +358,6 @@ func (r *Replica) Promote(ctx context.Context, primary *Primary) error {
 	client, timestamp := r.partitions.Store, r.pass.Timestamp
 	steps := []func(context.Context) error{
 		func(ctx context.Context) error {
-			r.partitions.RecordReachedTimestamp(timestamp)
 			return jobs.AdvanceClocks(ctx, r.engine, keyrange.Set{{}}, timestamp)
 		},
 		func(ctx context.Context) error {
@@ -366,8 +365,7 @@ func (r *Replica) Promote(ctx context.Context, primary *Primary) error {
 		},
 		func(ctx context.Context) error {
 			// Erasures and sweeps then reclaim what a paused process still uploads.
-			_, err := bulk.RegisterLoad(ctx, client, r.getNames().GetScratchNames().ID)
-			return errors.Join(err, r.scrubScratch(ctx))
+			return errors.Join(bulk.RegisterAbandonedLoad(ctx, client, r.getNames().GetScratchNames().ID), r.scrubScratch(ctx))
 		},
 	}
 	if !checkpoint.IsPromoted {

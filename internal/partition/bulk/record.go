@@ -101,9 +101,16 @@ func (l Load) RestartLoad(ctx context.Context, job []byte) (err error) {
 	return l.ReclaimObjects(ctx)
 }
 
+func getRegisteredName(id storeio.DatabaseID) string { return RecordPrefix + hex.EncodeToString(id[:]) }
+
+// RegisterAbandonedLoad makes ReclaimAbandonedLoads empty all objects under id. Unlike RegisterLoad, it reads and writes none of them.
+func RegisterAbandonedLoad(ctx context.Context, client *storeio.Client, id storeio.DatabaseID) error {
+	return client.CreateObject(ctx, getRegisteredName(id), Record{DatabaseID: id}.encodeRecord())
+}
+
 // RegisterLoad stores the record of a load whose caller has chosen id. Every call for id returns the wall time of the first.
 func RegisterLoad(ctx context.Context, client *storeio.Client, id storeio.DatabaseID) (loadTime uint64, err error) {
-	name := RecordPrefix + hex.EncodeToString(id[:])
+	name := getRegisteredName(id)
 	if err := (Record{Name: name, DatabaseID: id}).createAtPresent(ctx, client); err != nil {
 		return 0, err
 	}

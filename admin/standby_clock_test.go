@@ -1,0 +1,60 @@
+package admin_test
+
+import (
+	"context"
+	"errors"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/nuvola-fleet/ledger"
+	"github.com/nuvola-fleet/ledger/admin"
+	"github.com/nuvola-fleet/ledger/internal/base/config"
+	"github.com/nuvola-fleet/ledger/objectstore"
+	"github.com/nuvola-fleet/ledger/objectstore/memstore"
+)
+
+func useSlowClock(c *config.Config) {
+	c.GetWallTime = func() time.Time { return time.Now().Add(-time.Hour) }
+}
+
+// The standby repeats the second trim, whose cutoff is above the clocks of its heads.
+func TestReplicatorWithSlowClockFollowsPurges(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		primary, store := openDatabase(t, newTimedStore(t)), memstore.NewStore()
+		mustPutValue(t, primary, "first", nil)
+		mustPutValue(t, primary, "first", nil)
+		replaced := mustPutValue(t, primary, "key", nil).Timestamp
+		mustPutValue(t, primary, "key", nil)
+		standby := copyOnce(t, store, primary)
+		time.Sleep(10 * time.Minute)
+		for index, prefix := range []string{"first", "key"} {
+			mustSucceed(t, errors.Join(primary.DeclareRetention(prefix, ledger.Retention{HistoryAge: time.Duration(1+4*index) * time.Minute}), primary.ApplyRetention(t.Context())))
+			ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
+			if err := admin.ReplicateDatabase(ctx, store, primary, admin.ReplicateOptions{DatabaseOptions: []ledger.Option{useSlowClock}}); ctx.Err() == nil {
+				t.Errorf("err=%v, expected that the replicator runs until its deadline", err)
+			}
+			cancel()
+		}
+		requireError(t, "a read of the trimmed state", getError(standby.GetValue(t.Context(), "key", ledger.AsOf(replaced))), ledger.ErrHistoryUnavailable)
+	})
+}
+
+func TestPromotionWithWrongClockResumes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		primary, store := openDatabase(t, memstore.NewStore()), memstore.NewStore()
+		copyOnce(t, store, primary)
+		for _, expected := range []error{objectstore.ErrRejected, nil} {
+			standby := openDatabase(t, slowClockStore{&interceptedStore{Store: store, beforePut: func(name string, _ []byte) error {
+				if strings.HasSuffix(name, "descriptor-created") {
+					return expected
+				}
+				return nil
+			}}})
+			if _, err := admin.PromoteStandby(t.Context(), standby, admin.PromoteOptions{Primary: primary}); !errors.Is(err, expected) {
+				t.Errorf("err=%v, expected %v", err, expected)
+			}
+		}
+	})
+}
