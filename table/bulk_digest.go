@@ -38,7 +38,7 @@ func (c *collection[K, V]) encodeStagedWrite(load *BulkLoad, operation head.Oper
 	content := []byte(write.Value)
 	if _, isJSON := c.values.(JSONCodec[V]); !isJSON {
 		if data, err := (JSONCodec[V]{}).EncodeValue(value); err == nil {
-			content = binary.AppendUvarint(data, uint64(c.options.schemaVersion))
+			content = binary.AppendUvarint(data, c.options.schemaVersion)
 		}
 	}
 	load.values.addValue(write.Key, content)
