@@ -9,6 +9,7 @@ import (
 	"github.com/nuvola-fleet/ledger/admin"
 	"github.com/nuvola-fleet/ledger/internal/base/config"
 	"github.com/nuvola-fleet/ledger/internal/format/codec"
+	"github.com/nuvola-fleet/ledger/internal/lab/knownbug"
 	"github.com/nuvola-fleet/ledger/internal/lab/scenario"
 	"github.com/nuvola-fleet/ledger/objectstore"
 	"github.com/nuvola-fleet/ledger/objectstore/memstore"
@@ -122,6 +123,21 @@ func TestUnsignedFeedCursorOutlastsUpgradeAndRestore(t *testing.T) {
 			if values, _, err := readFeed(t.Context(), restored, cursor, mustPutValue(t, restored, "key", []byte("b")).Timestamp); err != nil || values != "b" {
 				t.Errorf("%s: values=%q err=%v, expected \"b\"", name, values, err)
 			}
+		}
+	})
+}
+
+func TestUpgradedDatabaseRefusesForgedFeedCursor(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		expectation := knownbug.ExpectFailure(t, "unsigned-feed-cursor")
+		db := openDatabase(t, memstore.NewStore(), createInFormat3)
+		mustSucceed(t, admin.FinalizeUpgrade(t.Context(), db))
+		unsigned, resigned := forgeCursor(t, codec.KindFeedCursor, putAndReadCursor(t, db, "a"))
+		if _, err := db.DivideFeed(t.Context(), 1, resigned); !errors.Is(err, ledger.ErrInvalidArgument) {
+			t.Errorf("err=%v, expected ErrInvalidArgument for a wrong signature", err)
+		}
+		if _, err := db.DivideFeed(t.Context(), 1, unsigned); !errors.Is(err, ledger.ErrInvalidArgument) {
+			expectation.Errorf("err=%v, expected ErrInvalidArgument for a cursor that the database has not issued", err)
 		}
 	})
 }
