@@ -19,8 +19,10 @@ const (
 	// A call to a reference asks for a reading if the last one is older than minSampleInterval. Without calls, a reference gets
 	// a ping after idleSampleInterval, or after UpdateInterval while the step of one clock could change the median.
 	minSampleInterval, idleSampleInterval = 250 * time.Millisecond, 10 * time.Second
-	// sampleIntervalPerMember limits these pings to 100 per second at each reference, in a fleet of any size.
-	sampleIntervalPerMember = 10 * time.Millisecond
+	// sampleIntervalPerMember limits these pings to 400 per second at each reference, in a fleet of any size.
+	sampleIntervalPerMember = 2500 * time.Microsecond
+	// Version 0.5 compatibility: earlierIntervalPerMember is that version's sampleIntervalPerMember.
+	earlierIntervalPerMember = 10 * time.Millisecond
 	// sampleTimeout is how long a selection waits for a reference.
 	sampleTimeout = 1500 * time.Millisecond
 	// maxBurstSampleCount bounds the consecutive pings for a precise sample. The first one may include a handshake.
@@ -80,6 +82,21 @@ type Membership struct {
 	MemberCount  int
 	// HasSilentMembers means that members are unreachable, but may be running. It matters only until IsInUse.
 	HasSilentMembers bool
+	// HasOnlyCurrentMembers means that no member of version 0.5 can commit.
+	HasOnlyCurrentMembers bool
+}
+
+func (m Membership) getSampleInterval(intervalPerMember time.Duration) time.Duration {
+	return max(UpdateInterval, time.Duration(m.MemberCount)*intervalPerMember)
+}
+
+// getTransitionTime returns the time within which every member notices a change of the fleet's time. Commits wait meanwhile.
+func (m Membership) getTransitionTime() time.Duration {
+	intervalPerMember := earlierIntervalPerMember
+	if m.HasOnlyCurrentMembers {
+		intervalPerMember = sampleIntervalPerMember
+	}
+	return 2*m.getSampleInterval(intervalPerMember) + UpdateInterval
 }
 
 // IsInUse reports whether the instance has selected its time, or has stopped waiting for that.
@@ -189,14 +206,14 @@ func (f *Fleet) UpdateEstimate(membership Membership) (dueIDs []uint64, isComple
 	votes, pendingCount := f.collectVotesLocked(membership, own, local.uptime)
 	machineVotes := selectVotePerMachine(votes)
 	supportCount := len(selectVotesNear(machineVotes, selectOrigin(votes), 2*fleetTolerance))
-	interval := max(UpdateInterval, time.Duration(membership.MemberCount)*sampleIntervalPerMember)
+	interval := membership.getSampleInterval(sampleIntervalPerMember)
 	isComplete = pendingCount == 0 || 2*supportCount > len(machineVotes)+pendingCount
 	if isComplete && !f.isInUse.Load() && f.isIsolatedLocked(membership) {
 		isComplete = false
 		f.isIsolated.Store(true)
 	}
 	if isComplete {
-		f.publishEstimateLocked(local, hasStoreTime, votes, 2*interval+UpdateInterval)
+		f.publishEstimateLocked(local, hasStoreTime, votes, membership.getTransitionTime())
 		f.endWaitLocked()
 	}
 	if supportCount == len(machineVotes) || 2*(supportCount-1) > len(machineVotes) {

@@ -88,7 +88,7 @@ func NewManager(client *storeio.Client, dir *directory.Directory) *Manager {
 func (m *Manager) JoinPeers() {
 	if m.Settings.Peers != nil {
 		m.Peers = peer.NewService(m.Store, m.Directory.Names, routeHost{m}, m.Objects, m.Writers.Outboxes.Mailboxes)
-		m.Objects.RequestNode = m.Peers.RequestNode
+		m.Objects.RequestNode, m.Peers.Mesh.HasFormat = m.Peers.RequestNode, m.Directory.Format.HasFormat
 		m.Writers.ServePeers(m.Peers)
 		m.Maintenance.ServePeers(m.Peers)
 		m.Peers.HandleMethod(peer.MethodPrefetchHead, "prefetch_head", m.Prefetcher.servePrefetch)

@@ -8,6 +8,7 @@ import (
 
 	"github.com/nuvola-fleet/ledger/internal/base/background"
 	"github.com/nuvola-fleet/ledger/internal/clock"
+	"github.com/nuvola-fleet/ledger/internal/format/codec"
 	"github.com/nuvola-fleet/ledger/internal/placement"
 	"github.com/nuvola-fleet/ledger/internal/policy"
 )
@@ -38,7 +39,7 @@ func (s clockSampler) sampleClocks(ctx context.Context) {
 // updateEstimate returns the time until the next update.
 func (s clockSampler) updateEstimate(current *view) time.Duration {
 	m := s.mesh
-	membership := clock.Membership{SelfID: uint64(m.self.ID), MemberCount: len(current.ids)}
+	membership := clock.Membership{SelfID: uint64(m.self.ID), MemberCount: len(current.ids), HasOnlyCurrentMembers: m.HasFormat(codec.Format4)}
 	if current.hasJoined && m.isMember() {
 		membership.ReferenceIDs = selectClockReferences(current)
 	} else if !m.hasFailedToJoin.Load() {

@@ -1,0 +1,54 @@
+package clock
+
+import (
+	"log/slog"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/nuvola-fleet/ledger/internal/base/config"
+	"github.com/nuvola-fleet/ledger/internal/base/instance"
+)
+
+// measureTransition returns for how long commits wait after the median of three references has stepped by 1 s, and the longest
+// time between two samples of one reference. Their clocks are 100 ms apart, so the step of any could change the median.
+func measureTransition(t *testing.T, membership Membership) (waitTime, sampleInterval time.Duration) {
+	synctest.Test(t, func(*testing.T) {
+		settings, startedAt := config.NewConfig(), time.Now()
+		settings.Logger = slog.New(slog.DiscardHandler)
+		fleet := NewClock(Environment{Services: instance.Services{Settings: settings}, GetUptime: func() time.Duration { return time.Since(startedAt) }}).GetFleetClock()
+		membership.SelfID, membership.ReferenceIDs = 9, []uint64{1, 2, 3}
+		const tick, stepTime = 100 * time.Millisecond, 10 * time.Second
+		for sampledAt := startedAt; time.Since(startedAt) < 4*stepTime; time.Sleep(tick) {
+			dueIDs, _ := fleet.UpdateEstimate(membership)
+			for _, id := range dueIDs {
+				offset := time.Duration(id) * 100 * time.Millisecond
+				if time.Since(startedAt) >= stepTime {
+					offset += time.Second
+				}
+				fleet.RecordReading(id, time.Now(), &Reading{MachineID: id, WallTime: time.Now().Add(offset).UnixMicro(), Correction: noCorrection})
+				if id == 1 {
+					sampleInterval, sampledAt = max(sampleInterval, time.Since(sampledAt)), time.Now()
+				}
+			}
+			if _, lag := fleet.getMargins(); lag > tick {
+				waitTime += tick
+			}
+		}
+	})
+	return waitTime, sampleInterval
+}
+
+func TestCommitsOfLargeFleetWaitUnderFiveSecondsAfterClockStep(t *testing.T) {
+	waitTime, sampleInterval := measureTransition(t, Membership{MemberCount: 600, HasOnlyCurrentMembers: true})
+	if waitTime >= 5*time.Second || waitTime < 2*sampleInterval {
+		t.Errorf("waitTime=%v, expected under 5 s and at least twice sampleInterval=%v", waitTime, sampleInterval)
+	}
+}
+
+// A member of version 0.5 samples a reference every 6 s in this fleet.
+func TestTransitionOutlastsSamplesOfEarlierVersion(t *testing.T) {
+	if waitTime, _ := measureTransition(t, Membership{MemberCount: 600}); waitTime < 12*time.Second {
+		t.Errorf("waitTime=%v, expected at least 12 s", waitTime)
+	}
+}
