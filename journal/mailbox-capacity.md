@@ -83,6 +83,9 @@ Nothing changes while peers are reachable, or in a mailbox of up to 16 slots.
 
 - I started a mailbox with the slots for `Load.GetRate`. That averages eight requests, which are from one PUT in a busy head, so every mailbox began with 256 slots. It now takes `PeakDemand`.
 - The slots and their polls followed the owner's slowest PUTs. Those are of its large head, so an owner that had lost its head kept polling for 10 s.
+- A queue in the store raises the usual call time, and with it the limit. I capped the limit at a quarter of the caller's remaining time. One mailbox on 11 MB/s with a queue of 10 s then sent 1,100 to 1,250 calls
+  instead of 2,300, of which about 290 were answered either way. But the fleet with two thirds of the bandwidth fell to 61% answered and 3.7% unknown (one run), so I removed it.
+- Counting four times the caller's own GET of the status as a call time lowered those 2,300 to 400, again with 290 answered. It is not kept, because one slow GET on a healthy store would refuse a transaction. It has not run in a fleet.
 
 ## Not done
 
