@@ -47,7 +47,7 @@ func (r streamReader) checkPosition(ctx context.Context, scan Scan) error {
 		return err
 	}
 	if hasValue && isOriginalEvent(&value) {
-		returns, err := r.findReturnMarkers(ctx, position)
+		returns, err := r.findReturnMarkers(ctx, position, timestamp)
 		if err == nil && returns.GapTimestamp > scan.AcknowledgedGapTimestamp {
 			err = newSkippedAppendsError(timestamp)
 		}
@@ -59,7 +59,7 @@ func (r streamReader) checkPosition(ctx context.Context, scan Scan) error {
 		}
 		scan.AcknowledgedGapTimestamp = 0
 	}
-	later, expiryTimestamp, err := r.findLaterGaps(ctx, position, !hasValue)
+	later, expiryTimestamp, err := r.findLaterGaps(ctx, position, timestamp, !hasValue)
 	// A put can hide the last gap of raw appends. An import that returns all of them writes the position too.
 	isHiddenByPut := hasValue && expiryTimestamp > value.Timestamp && strings.HasPrefix(prefix, keyrange.UserNamespace)
 	if err == nil && (later.GapTimestamp > scan.AcknowledgedGapTimestamp || isHiddenByPut) {
@@ -164,8 +164,9 @@ func (r streamReader) findVersion(ctx context.Context, keys keyrange.Range, posi
 }
 
 // findLaterGaps describes the gaps above position. expiryTimestamp is the latest commit of an expiry there, even if a value follows it.
+// It omits the return markers of events after maxFirstTimestamp.
 // If the event at position is deleted, the search continues to the next value, because an unfinished erasure may have deleted the events before that.
-func (r streamReader) findLaterGaps(ctx context.Context, position string, isDeleted bool) (later streams.Summary, expiryTimestamp uint64, err error) {
+func (r streamReader) findLaterGaps(ctx context.Context, position string, maxFirstTimestamp uint64, isDeleted bool) (later streams.Summary, expiryTimestamp uint64, err error) {
 	prefix, _, _ := head.ParseAppendKey(position)
 	expiredEnd, expectedCount := streams.GetFirstPosition(prefix, r.pin.view.GetExpiryBound()+1), 0
 	keys := keyrange.Range{Start: keyrange.ForKey(position).End, End: expiredEnd}
@@ -176,7 +177,7 @@ func (r streamReader) findLaterGaps(ctx context.Context, position string, isDele
 		keys.End = streams.GetFirstPosition(prefix, head.MaxTimestamp)
 	}
 	err = r.visitVersions(ctx, keys, expectedCount, func(version tree.Entry) bool {
-		if streams.GetPosition(version.Key) > position && r.includesVersion(&version) {
+		if firstTimestamp, _ := streams.ParseReturnMarkerKey(version.Key); streams.GetPosition(version.Key) > position && firstTimestamp <= maxFirstTimestamp && r.includesVersion(&version) {
 			if later.AddVersion(version); streams.IsExpiry(&version) && !streams.IsMarkerKey(version.Key) {
 				expiryTimestamp = max(expiryTimestamp, version.Timestamp)
 			}
@@ -187,8 +188,8 @@ func (r streamReader) findLaterGaps(ctx context.Context, position string, isDele
 	return later, expiryTimestamp, err
 }
 
-// findReturnMarkers describes the return markers above position. They are deletions, so it reads no leaf of current events.
-func (r streamReader) findReturnMarkers(ctx context.Context, position string) (returns streams.Summary, _ error) {
+// findReturnMarkers is findLaterGaps for the return markers alone. They are deletions, so it reads no leaf of current events.
+func (r streamReader) findReturnMarkers(ctx context.Context, position string, maxFirstTimestamp uint64) (returns streams.Summary, _ error) {
 	prefix, timestamp, _ := head.ParseAppendKey(position)
 	bound := r.pin.view.GetExpiryBound()
 	if timestamp > bound {
@@ -196,7 +197,7 @@ func (r streamReader) findReturnMarkers(ctx context.Context, position string) (r
 	}
 	keys := keyrange.Range{Start: keyrange.ForKey(position).End, End: streams.GetFirstPosition(prefix, bound+1)}
 	err := r.visitTrees(ctx, keys, false, 0, func(version tree.Entry) bool {
-		if streams.IsReturnMarkerKey(version.Key) && r.includesVersion(&version) {
+		if firstTimestamp, isReturnMarker := streams.ParseReturnMarkerKey(version.Key); isReturnMarker && firstTimestamp <= maxFirstTimestamp && r.includesVersion(&version) {
 			returns.AddVersion(version)
 		}
 		return true
@@ -257,11 +258,11 @@ func (a *gapAcknowledger) setGapTimestamp(ctx context.Context, event *tree.Entry
 	case isOriginalEvent(event):
 		if later = &a.original; prefix != later.prefix && timestamp <= a.pin.view.GetExpiryBound() {
 			later.prefix = prefix
-			later.Summary, err = a.findReturnMarkers(ctx, event.Key)
+			later.Summary, err = a.findReturnMarkers(ctx, event.Key, head.MaxTimestamp)
 		}
 	case prefix != later.prefix:
 		later.prefix = prefix
-		later.Summary, _, err = a.findLaterGaps(ctx, event.Key, false)
+		later.Summary, _, err = a.findLaterGaps(ctx, event.Key, head.MaxTimestamp, false)
 	}
 	if prefix == later.prefix && event.Key < later.Gap {
 		event.EndTimestamp = later.GapTimestamp

@@ -51,9 +51,9 @@ func MarkReturnedEvents(batch *jobs.Batch, insertedKeys []string) error {
 	if hasValue, err := history.hasValue(ctx, keys.GetSpan(), absence{endTimestamp: timestamp + 1}); err != nil || !hasValue {
 		return err
 	}
-	passedPrefixes, err := history.findPassedStreams(ctx, positions)
-	for _, prefix := range passedPrefixes {
-		batch.Transaction.AddAuxiliaryWrite(head.Write{Operation: head.OperationExpire, Key: streams.GetReturnMarkerKey(prefix, timestamp, batch.Transaction.GetAttemptID())})
+	passed, err := history.findPassedPositions(ctx, positions)
+	for _, position := range passed {
+		batch.Transaction.AddAuxiliaryWrite(head.Write{Operation: head.OperationExpire, Key: streams.GetReturnMarkerKey(position, timestamp)})
 	}
 	return err
 }
@@ -76,8 +76,8 @@ type eventHistory struct {
 	timestamp uint64
 }
 
-// findPassedStreams returns the prefixes of the streams in which a consumer may have passed one of positions.
-func (h eventHistory) findPassedStreams(ctx context.Context, positions []string) ([]string, error) {
+// findPassedPositions returns, for each stream, the first of positions that a consumer may have passed.
+func (h eventHistory) findPassedPositions(ctx context.Context, positions []string) ([]string, error) {
 	var mutex sync.Mutex
 	firstPositions := map[absence]string{}
 	err := background.RunParallel(ctx, len(positions), func(ctx context.Context, index int) error {
@@ -92,18 +92,20 @@ func (h eventHistory) findPassedStreams(ctx context.Context, positions []string)
 	if err != nil {
 		return nil, err
 	}
-	absences := slices.SortedFunc(maps.Keys(firstPositions), func(first, second absence) int {
-		return cmp.Or(cmp.Compare(first.prefix, second.prefix), cmp.Compare(first.startTimestamp, second.startTimestamp), cmp.Compare(first.endTimestamp, second.endTimestamp))
+	absences := slices.Collect(maps.Keys(firstPositions))
+	slices.SortFunc(absences, func(first, second absence) int {
+		return cmp.Or(cmp.Compare(first.prefix, second.prefix), cmp.Compare(firstPositions[first], firstPositions[second]), cmp.Compare(first.startTimestamp, second.startTimestamp))
 	})
-	prefixes, err := background.MapParallel(ctx, len(absences), func(ctx context.Context, index int) (string, error) {
-		period := absences[index]
-		laterKeys := keyrange.Range{Start: keyrange.ForKey(firstPositions[period]).End, End: streams.GetKeys(period.prefix).End}
+	passed, err := background.MapParallel(ctx, len(absences), func(ctx context.Context, index int) (string, error) {
+		period, position := absences[index], firstPositions[absences[index]]
+		laterKeys := keyrange.Range{Start: keyrange.ForKey(position).End, End: streams.GetKeys(period.prefix).End}
 		if isPassed, err := h.hasValue(ctx, laterKeys, period); err != nil || !isPassed {
 			return "", err
 		}
-		return period.prefix, nil
+		return position, nil
 	})
-	return slices.Compact(slices.DeleteFunc(prefixes, func(prefix string) bool { return prefix == "" })), err
+	passed = slices.DeleteFunc(passed, func(position string) bool { return position == "" })
+	return slices.CompactFunc(passed, func(first, second string) bool { return streams.GetPrefix(first) == streams.GetPrefix(second) }), err
 }
 
 // listAbsences omits the periods that start with a gap, which no consumer passes without an error.

@@ -141,7 +141,7 @@ func ListGapReversals(ctx context.Context, reader read.Reader, keys keyrange.Set
 	current := map[string]tree.Entry{}
 	for _, part := range keys {
 		_, _, err := reader.ScanVersionsAfter(read.WithoutValues(ctx), part, earlierTimestamp, max(earlierTimestamp, timestamp), func(version tree.Entry) bool {
-			if streams.IsMarkerKey(version.Key) && !streams.IsReturnMarkerKey(version.Key) {
+			if _, isReturnMarker := streams.ParseReturnMarkerKey(version.Key); streams.IsMarkerKey(version.Key) && !isReturnMarker {
 				current[version.Key] = version
 			}
 			return true

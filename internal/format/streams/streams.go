@@ -14,7 +14,9 @@
 package streams
 
 import (
+	"encoding/binary"
 	"encoding/hex"
+	"strconv"
 	"strings"
 
 	"github.com/nuvola-fleet/ledger/internal/format/head"
@@ -33,18 +35,35 @@ const (
 // GetMarkerKey returns the key of the marker of position.
 func GetMarkerKey(position string) string { return replaceDigit(position, eventDigits, markerDigits) }
 
-// returnTag starts the transaction ID in the position of a return marker, which so follows the events of its timestamp.
-const returnTag = "\xff\xff\xff\xff"
+// In the position of a return marker, returnTag and the timestamp of the first returned event take
+// the place of the transaction ID. The marker so follows the events of its own timestamp.
+const (
+	returnTag = "\xff\xff\xff\xff"
+	// returnSuffixSize counts the digits of that timestamp and of the sequence number.
+	returnSuffixSize = 16 + sequenceSize
+)
 
-// GetReturnMarkerKey returns the key of the return marker that transaction writes above the events of prefix up to timestamp.
-func GetReturnMarkerKey(prefix string, timestamp uint64, transaction tree.TransactionID) string {
-	copy(transaction[:], returnTag)
-	return GetMarkerKey(head.GetAppendKey(prefix, timestamp, transaction, 0))
+// GetReturnMarkerKey returns the key of the marker for the events from firstPosition on, which a job returns behind those up to timestamp.
+func GetReturnMarkerKey(firstPosition string, timestamp uint64) string {
+	prefix, firstTimestamp, _ := head.ParseAppendKey(firstPosition)
+	return GetMarkerKey(head.GetAppendKey(prefix, timestamp, tree.TransactionID(binary.BigEndian.AppendUint64([]byte(returnTag), firstTimestamp)), 0))
 }
 
-// IsReturnMarkerKey reports whether key can be a result of GetReturnMarkerKey.
-func IsReturnMarkerKey(key string) bool {
-	return IsMarkerKey(key) && strings.HasPrefix(key[len(key)-sequenceSize-hex.EncodedLen(len(tree.TransactionID{})):], hex.EncodeToString([]byte(returnTag)))
+// ParseReturnMarkerKey returns the timestamp in the firstPosition of GetReturnMarkerKey. The marker applies to no position before that time.
+func ParseReturnMarkerKey(key string) (firstTimestamp uint64, isReturnMarker bool) {
+	if !IsMarkerKey(key) || !strings.HasSuffix(key[:len(key)-returnSuffixSize], hex.EncodeToString([]byte(returnTag))) {
+		return 0, false
+	}
+	firstTimestamp, _ = strconv.ParseUint(key[len(key)-returnSuffixSize:len(key)-sequenceSize], 16, 64) // It has 16 digits.
+	return firstTimestamp, true
+}
+
+// getGapPosition is GetPosition for a gap that is going to stand for all earlier ones. Its marker applies to every lower position.
+func getGapPosition(key string) string {
+	if _, isReturnMarker := ParseReturnMarkerKey(key); isReturnMarker {
+		return key[:len(key)-returnSuffixSize] + strings.Repeat("0", returnSuffixSize)
+	}
+	return GetPosition(key)
 }
 
 // GetPosition returns the position of the event or marker with key, or "" if key is neither.

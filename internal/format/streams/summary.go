@@ -53,7 +53,7 @@ func (s *Summary) FinishKey() {
 	}
 	s.first = min(cmp.Or(s.first, position), position)
 	if gapTimestamp != 0 {
-		s.Gap, s.GapTimestamp = max(s.Gap, position), max(s.GapTimestamp, gapTimestamp)
+		s.Gap, s.GapTimestamp = max(s.Gap, getGapPosition(newest.Key)), max(s.GapTimestamp, gapTimestamp)
 	}
 	if !newest.IsTombstone() {
 		if length := len(position) - sequenceSize; len(s.values) > 0 && s.values[0].Key[:length] != position[:length] {

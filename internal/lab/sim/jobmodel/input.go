@@ -71,6 +71,7 @@ func (m *model) selectTarget(before state, saved *snapshot, keptKeys keySet) map
 func (m *model) startImport() {
 	index := m.random.IntN(len(m.snapshots))
 	saved, j := m.snapshots[index], m.newJob()
+	j.hasEmptyInput = len(saved.state.listKeys(kindMember))+len(saved.state.listKeys(kindNote))+len(saved.state.listKeys(kindEvent)) == 0
 	j.selectValues = func(before state) map[string][]string { return m.selectTarget(before, saved, nil) }
 	j.run = m.withInstance(func(ctx context.Context, db *ledger.DB) error {
 		_, err := tenants.ImportParent(ctx, db, tenant, strings.NewReader(saved.export), table.ImportOptions{JobID: j.id, Overwrite: true})

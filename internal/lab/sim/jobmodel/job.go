@@ -17,10 +17,10 @@ import (
 
 // job is the model of one import or restore.
 type job struct {
-	id               string
-	isRaw, isRestore bool
-	run              func(context.Context, objectstore.Store) error
-	selectValues     func(before state) map[string][]string
+	id                              string
+	isRaw, isRestore, hasEmptyInput bool
+	run                             func(context.Context, objectstore.Store) error
+	selectValues                    func(before state) map[string][]string
 	// stored is zero until the job starts.
 	stored admin.Job
 
@@ -237,7 +237,9 @@ func (m *model) explainsError(j *job, c *call) bool {
 	switch err := c.err; {
 	case errors.Is(err, ledger.ErrJobSuperseded), errors.Is(err, ledger.ErrJobCanceled):
 		return !isRunning && j.stored.State != admin.JobCompleted
-	case errors.Is(err, ledger.ErrInvalidArgument): // A cancellation is refused.
+	case errors.Is(err, ledger.ErrInvalidArgument) && !strings.HasPrefix(c.name, "cancellation"):
+		return j.hasEmptyInput // The tenant has got its first value during the check.
+	case errors.Is(err, ledger.ErrInvalidArgument):
 		return j.isFinished() || m.jobs[len(m.jobs)-1] != j || wasPaused
 	case errors.Is(err, ledger.ErrConcurrentWrite):
 		return j.stored.State == admin.JobCompleted && len(j.laterKeys)+len(j.skippableKeys) > 0
