@@ -30,7 +30,9 @@ func TestPausedImportDoesNotRegisterDroppedTable(t *testing.T) {
 			requireSuccess(t, importParent(db))
 			requireSuccess(t, s.agents.DropTable(t.Context(), db, jobtest.WithNewID()))
 			paused.ReconnectStore()
-			<-result
+			if err := <-result; err != nil {
+				t.Logf("delay=%v: the paused import returned %v", delay, err)
+			}
 			requireError(t, getError(table.OpenCollection(t.Context(), db, s.agents.GetName(), table.KindTable)), ledger.ErrNotFound)
 		})
 	}

@@ -128,4 +128,13 @@ var tableMutations = []Mutation{
 	{"conversion-admits-function-writers", "table", "TestConversionNoticesConcurrentFunctionWrite", []Edit{
 		{"internal/catalog/binding.go", `definition != "" && definition != index.GetDefinition()`, `false`},
 	}},
+	{"key-type-is-not-compared", "table", "TestEachMethodRefusesOutdatedKeyType", []Edit{
+		{"internal/catalog/key_type.go", `table.KeyType != d.KeyType`, `false`},
+	}},
+	{"build-registers-dropped-table", "table", "TestOnlyWriteRegistersDroppedTable", []Edit{
+		{"internal/catalog/catalog.go", ` && len(c.DroppedTables) < maxDroppedTableCount`, ``},
+	}},
+	{"read-misses-kept-members", "table", "TestWritesOfOneTransactionEqualSeparateOnes", []Edit{
+		{"internal/indexing/put.go", `!slices.ContainsFunc(s.putTables, isOther)`, `true`},
+	}},
 }
