@@ -55,7 +55,7 @@ func (s *copyRun) listErasedValues() []string {
 func (s *copyRun) checkStandby(standby *location) {
 	source, status := cloneStore(s.store), s.loadStatus(standby)
 	if !status.IsPromoted {
-		s.useDatabase(source, func(ctx context.Context, primary *ledger.DB) {
+		s.useDatabase(source, func(_ context.Context, primary *ledger.DB) {
 			s.useDatabase(standby.store, func(ctx context.Context, db *ledger.DB) {
 				err := forceWritable(ctx, primary)
 				if err == nil {
