@@ -8,4 +8,6 @@
 
 **Fix.** The names come from [the table of stored kinds](copy-rules.md), and a standby must have those two.
 
+A damaged `table-writers` also failed every `BuildIndex`. That hint, the purge log and a standby's `state` now count as empty, and so does `successor` for `read-only off --force` (`TestDamagedSideObjectsStopNoForcedCommand`).
+
 **Test.** `TestVerifyNamesMissingAndDamagedSideObjects`, which fails on version 0.5. **Cost.** Eight more GETs, and all are now concurrent.

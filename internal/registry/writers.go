@@ -35,7 +35,7 @@ type Writers struct {
 // NewWriters returns the Writers of the database that names describes.
 func NewWriters(store *storeio.Client, names storeio.Names) Writers {
 	return Writers{storeio.ListObject[TableWriter]{
-		Client: store, Name: names.GetDatabasePrefix() + "table-writers", Kind: codec.KindTableWriters,
+		Client: store, Name: names.GetDatabasePrefix() + "table-writers", Kind: codec.KindTableWriters, IgnoresDamage: true,
 		PutItem: func(e *codec.Encoder, writer TableWriter) {
 			e.PutString(writer.Table)
 			codec.PutList(e, writer.Indexes, (*codec.Encoder).PutString)

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/nuvola-fleet/ledger/internal/base/background"
+	"github.com/nuvola-fleet/ledger/internal/base/failure"
 	"github.com/nuvola-fleet/ledger/internal/format/codec"
 	"github.com/nuvola-fleet/ledger/internal/policy"
 	"github.com/nuvola-fleet/ledger/objectstore"
@@ -19,6 +20,8 @@ type ListObject[Item any] struct {
 	Kind    codec.Kind
 	PutItem func(*codec.Encoder, Item)
 	GetItem func(*codec.Decoder) Item
+	// IgnoresDamage makes a damaged object an empty list too, which the next update replaces.
+	IgnoresDamage bool
 }
 
 // ReadItems returns the stored list.
@@ -39,6 +42,10 @@ func (o ListObject[Item]) readObject(ctx context.Context) (items []Item, eTag ob
 		items = codec.GetList(d, o.GetItem)
 		d.GetUint() // The nonce.
 	})
+	if o.IgnoresDamage && errors.Is(err, failure.ErrCorrupt) {
+		o.Client.Settings.Logger.WarnContext(ctx, "ledger: an object is damaged, and counts as empty", "object", o.Name)
+		return nil, object.ETag, nil
+	}
 	if err != nil {
 		return nil, objectstore.NoETag, err
 	}

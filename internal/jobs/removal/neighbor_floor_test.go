@@ -156,7 +156,7 @@ func TestImportKeepsFloorFromKeysOfOtherPartitions(t *testing.T) {
 }
 
 func TestImportKeepsRecentCheckpointOfIdlePartition(t *testing.T) {
-	runInDatabase(t, func(t *testing.T, d *database) {
+	runInDatabase(t, func(_ *testing.T, d *database) {
 		position := d.createIdleAndBusyPartitions()
 		d.requireError(d.db.DeclareRetention("jobs/", ledger.Retention{HistoryAge: time.Hour}), nil)
 		position = d.followIdleKeysFor(position, 55*time.Minute)
@@ -197,7 +197,7 @@ func TestMergeKeepsFloorFromNeighborWithManyPolicies(t *testing.T) {
 }
 
 func TestMergeWithManyPoliciesKeepsRecentCheckpoint(t *testing.T) {
-	runInDatabase(t, func(t *testing.T, d *database) {
+	runInDatabase(t, func(_ *testing.T, d *database) {
 		position, prefixes := d.createIdleAndBusyPartitions(), d.createHistoryInManyPrefixes()
 		d.requireError(d.db.DeclareRetention("jobs/", ledger.Retention{HistoryAge: time.Hour}), nil)
 		checkpoint := d.followIdleKeysFor(position, 2*time.Hour)

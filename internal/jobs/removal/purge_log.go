@@ -2,10 +2,8 @@ package removal
 
 import (
 	"context"
-	"errors"
 	"slices"
 
-	"github.com/nuvola-fleet/ledger/internal/base/failure"
 	"github.com/nuvola-fleet/ledger/internal/format/codec"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/storeio"
@@ -21,12 +19,10 @@ const maxLoggedPurgeCount, maxPurgeLogSize = 256, 4 << 20
 func (r Remover) updatePurgeLog(ctx context.Context, edit func([]head.Purge) []head.Purge) (logged []head.Purge, err error) {
 	object := storeio.ListObject[head.Purge]{
 		Client: r.partitions.Store, Name: r.partitions.Directory.Names.GetStandbyPrefix() + "purges", Kind: codec.KindStandby,
-		PutItem: head.PutPurge, GetItem: head.GetPurge,
+		PutItem: head.PutPurge, GetItem: head.GetPurge, IgnoresDamage: true,
 	}
 	err = r.runStep(ctx, func(ctx context.Context) (err error) {
-		if logged, err = object.UpdateItems(ctx, edit); errors.Is(err, failure.ErrCorrupt) {
-			return nil
-		}
+		logged, err = object.UpdateItems(ctx, edit)
 		return err
 	})
 	return logged, err

@@ -32,6 +32,7 @@ const noMissedPurge = head.MaxTimestamp
 func getStateObject(client *storeio.Client, names storeio.Names) storeio.ListObject[storedState] {
 	return storeio.ListObject[storedState]{
 		Client: client, Name: names.GetStandbyPrefix() + "state", Kind: codec.KindStandby,
+		IgnoresDamage: true, // The next pass stores it again, and a forced promotion must not depend on it.
 		PutItem: func(e *codec.Encoder, s storedState) {
 			e.PutString(string(s.inherited))
 			e.PutUint(s.timestamp)

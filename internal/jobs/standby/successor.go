@@ -44,10 +44,10 @@ func (c claim) newOtherSuccessorError() error {
 
 // updateClaim replaces the claim of primary with the result of decide, unless that returns an error.
 // The object is a list, in which a second element marks a revocable claim. Version 0.5 reads only the first.
-func updateClaim(ctx context.Context, primary *engine.Engine, decide func(stored claim) (claim, error)) (refusal error) {
+func updateClaim(ctx context.Context, primary *engine.Engine, ignoresDamage bool, decide func(stored claim) (claim, error)) (refusal error) {
 	partitions := primary.GetReader().Partitions
 	object := storeio.ListObject[claim]{
-		Client: partitions.Store, Name: partitions.Directory.Names.GetStandbyPrefix() + "successor", Kind: codec.KindStandby,
+		Client: partitions.Store, Name: partitions.Directory.Names.GetStandbyPrefix() + "successor", Kind: codec.KindStandby, IgnoresDamage: ignoresDamage,
 		PutItem: func(e *codec.Encoder, c claim) {
 			e.PutUint(c.fenceVersion)
 			e.PutFixed(c.id[:])
@@ -79,7 +79,7 @@ func updateClaim(ctx context.Context, primary *engine.Engine, decide func(stored
 
 // claimSuccession stores the revocable claim of the standby with id. p's read-only fence has fenceVersion. It is safe to repeat.
 func (p *Primary) claimSuccession(ctx context.Context, id storeio.DatabaseID, fenceVersion uint64) error {
-	return updateClaim(ctx, p.Engine, func(stored claim) (claim, error) {
+	return updateClaim(ctx, p.Engine, false, func(stored claim) (claim, error) {
 		switch {
 		case stored.fenceVersion < fenceVersion:
 			return claim{fenceVersion, id, true}, nil
@@ -94,7 +94,7 @@ func (p *Primary) claimSuccession(ctx context.Context, id storeio.DatabaseID, fe
 
 // confirmSuccession makes the claim final that claimSuccession has stored for fenceVersion.
 func (p *Primary) confirmSuccession(ctx context.Context, id storeio.DatabaseID, fenceVersion uint64) error {
-	return updateClaim(ctx, p.Engine, func(stored claim) (claim, error) {
+	return updateClaim(ctx, p.Engine, false, func(stored claim) (claim, error) {
 		switch {
 		case stored.id == id && (stored.fenceVersion == fenceVersion || stored.fenceVersion == finalVersion):
 			return claim{fenceVersion: finalVersion, id: id}, nil
@@ -108,7 +108,7 @@ func (p *Primary) confirmSuccession(ctx context.Context, id storeio.DatabaseID, 
 // ForceSuccession stores the final claim of the standby with id, even in place of a revocable claim of another.
 // fenceVersion is the highest version of the read-only fence in primary, or 0 if that is unknown.
 func ForceSuccession(ctx context.Context, primary *engine.Engine, id storeio.DatabaseID, fenceVersion uint64) error {
-	return updateClaim(ctx, primary, func(stored claim) (claim, error) {
+	return updateClaim(ctx, primary, false, func(stored claim) (claim, error) {
 		if stored.id != id && stored.isBinding(fenceVersion) {
 			return stored, stored.newOtherSuccessorError()
 		}
@@ -120,7 +120,7 @@ func ForceSuccession(ctx context.Context, primary *engine.Engine, id storeio.Dat
 // an earlier fence can finish afterwards. fenceVersion is the highest version that a head has had before.
 // Unless isForced is set, it returns ErrReplaced if a standby may already accept writes.
 func RevokeSuccession(ctx context.Context, primary *engine.Engine, fenceVersion, writableVersion uint64, isForced bool) error {
-	return updateClaim(ctx, primary, func(stored claim) (claim, error) {
+	return updateClaim(ctx, primary, isForced, func(stored claim) (claim, error) {
 		switch isBinding := stored.isBinding(fenceVersion); {
 		case isBinding && !isForced:
 			return stored, fmt.Errorf("%w: database %x may accept writes, so this one stays read-only", ErrReplaced, stored.id)
