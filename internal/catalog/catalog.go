@@ -91,7 +91,7 @@ type StoredIndex struct {
 	// VersionedTimestamp is at or above every commit that has changed a record and not its entries.
 	VersionedTimestamp uint64 `json:"versioned_timestamp,omitempty"`
 	// DuplicateHashes is set once a backfill has visited every record and found
-	// duplicates. Every record has the entries of its values with other hashes.
+	// duplicates. Every record has the entries of its values with other hashes. See Duplicates.
 	DuplicateHashes []uint64        `json:"duplicate_hashes,omitempty"`
 	Conversion      IndexConversion `json:"conversion,omitzero"`
 	// HasReaders is set in an aggregate whose drop began when it was ready. Writes then keep its totals exact.

@@ -127,7 +127,7 @@ func (s *RunState) finishWrites() error {
 		if err := s.requireReadableValue(change); err != nil {
 			return err
 		}
-		if err := change.checkUnbuiltIndexes(); err != nil {
+		if err := change.checkUnbuiltIndexes(s); err != nil {
 			return err
 		}
 		if err := s.requireCanonicalValues(change); err != nil {

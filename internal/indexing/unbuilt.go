@@ -4,8 +4,6 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/cespare/xxhash/v2"
-
 	"github.com/nuvola-fleet/ledger/internal/catalog"
 	"github.com/nuvola-fleet/ledger/table/tabletype"
 )
@@ -23,11 +21,8 @@ func (e *unbuiltIndexError) Error() string {
 
 func (e *unbuiltIndexError) Unwrap() error { return catalog.ErrIndexNotReady }
 
-// HashValue keeps index values, which may be personal data, out of the catalog. A collision only refuses a write.
-func HashValue(encoded string) uint64 { return xxhash.Sum64String(encoded) }
-
 // checkUnbuiltIndexes fails if change gives its record a new value that a unique index cannot check.
-func (c *recordChange) checkUnbuiltIndexes() error {
+func (c *recordChange) checkUnbuiltIndexes(s *RunState) error {
 	table := c.bound
 	added, err := table.ComputeEntries(table.UnbuiltIndexes, c.final)
 	if err != nil || len(added) == 0 {
@@ -35,9 +30,12 @@ func (c *recordChange) checkUnbuiltIndexes() error {
 	}
 	kept, _ := table.ComputeEntries(table.UnbuiltIndexes, c.old.Entry) // A record that cannot be decoded has no value to keep.
 	for _, entry := range added {
-		hashes := entry.Index.Stored.DuplicateHashes
-		isChecked := len(hashes) > 0 && !slices.Contains(hashes, HashValue(entry.Value))
-		if !isChecked && !slices.Contains(kept, entry) {
+		if slices.Contains(kept, entry) {
+			continue
+		}
+		if isIndexed, err := entry.Index.Stored.CheckValueIsIndexed(s.Context, s.Transaction, entry.Value); err != nil {
+			return err
+		} else if !isIndexed {
 			return &unbuiltIndexError{entry.Index.IndexDeclaration, entry.Value}
 		}
 	}

@@ -89,6 +89,9 @@ func (r *RecordRange) eraseVersions(ctx context.Context, cutoff uint64, purge he
 			collector.addKeys(index.Stored.ID, index.Prefix) // No entry has this key. Any purge also removes what failed attempts have left in its scope.
 		}
 	}
+	if err := collector.eraseDuplicates(ctx); err != nil {
+		return err
+	}
 	entryPurges := slices.Concat(collector.takePurges(), collector.listTrimmedIndexPurges(indexes), tombstonePurges)
 	manifestPurge := purge
 	purge.MaxTimestamp, manifestPurge.Ranges = cutoff, keyrange.NewKeySet(collector.laterManifestKeys...)
@@ -109,6 +112,9 @@ func (c *entryCollector) visitValues(ctx context.Context, keys keyrange.Range, v
 		return err
 	}, func(version tree.Entry) (bool, error) {
 		if c.size >= maxCollectedSize {
+			if err := c.eraseDuplicates(ctx); err != nil {
+				return false, err
+			}
 			if err := c.EraseVersions(ctx, c.takePurges()); err != nil {
 				return false, err
 			}
@@ -180,6 +186,27 @@ func (c *entryCollector) addKeys(indexID uint64, keys ...string) {
 		end := keyrange.ForKey(key).End
 		c.entries[indexID], c.size = append(c.entries[indexID], keyrange.Range{Start: end[:len(key)], End: end}), c.size+len(end)
 	}
+}
+
+// eraseDuplicates erases the hashes that a build has stored of the values of c.entries. Only an index that was built after its table can have those.
+func (c *entryCollector) eraseDuplicates(ctx context.Context) error {
+	hashesByIndex := map[uint64]map[uint64]bool{}
+	for _, table := range c.finder.Catalog.Tables {
+		for _, index := range table.Indexes {
+			if len(c.entries[index.ID]) == 0 || index.State == tabletype.IndexReady && index.ReadyTimestamp == 0 {
+				continue
+			}
+			hashesByIndex[index.ID] = map[uint64]bool{}
+			prefixSize := len(catalog.GetEntryPrefix(index.ID))
+			for _, entry := range c.entries[index.ID] {
+				hashesByIndex[index.ID][catalog.HashValue(entry.Start[prefixSize:])] = true
+			}
+		}
+	}
+	if len(hashesByIndex) == 0 {
+		return nil
+	}
+	return schema.EraseDuplicates(ctx, c.Engine, func(indexID, hash uint64) bool { return hashesByIndex[indexID][hash] })
 }
 
 func (c *entryCollector) takePurges() (purges []head.Purge) {

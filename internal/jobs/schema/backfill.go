@@ -141,6 +141,23 @@ func (b backfill) startPages(ctx context.Context, lastKey string, pages chan<- *
 
 // EraseCheckpoints erases the progress of the backfills that have ever stopped at one of recordKeys that matches pattern. An unfinished one starts again.
 func EraseCheckpoints(ctx context.Context, e *engine.Engine, recordKeys keyrange.Range, pattern keyrange.Pattern) error {
+	return eraseBackfillKeys(ctx, e, func(version tree.Entry) bool {
+		var reached checkpoint
+		return read.HasValue(&version) && json.Unmarshal([]byte(version.Value), &reached) == nil && recordKeys.ContainsKey(string(reached.LastKey)) && pattern.MatchesKey(string(reached.LastKey))
+	})
+}
+
+// EraseDuplicates erases each catalog.Duplicates that has ever had a hash which isSelected accepts.
+// Until the next BuildIndex, writes then refuse every value with the short hash of a duplicate.
+func EraseDuplicates(ctx context.Context, e *engine.Engine, isSelected func(indexID, hash uint64) bool) error {
+	return eraseBackfillKeys(ctx, e, func(version tree.Entry) bool {
+		duplicates, isValid := catalog.DecodeDuplicates(version)
+		return isValid && slices.ContainsFunc(duplicates.Hashes, func(hash uint64) bool { return isSelected(duplicates.IndexID, hash) })
+	})
+}
+
+// eraseBackfillKeys erases the keys under catalog.CheckpointTag with a version that isSelected accepts.
+func eraseBackfillKeys(ctx context.Context, e *engine.Engine, isSelected func(version tree.Entry) bool) error {
 	r := removal.NewRemover(e)
 	checkpoints := keyrange.ForPrefix(keyrange.TableNamespace + catalog.CheckpointTag)
 	timestamp, err := r.GetTimestamp(ctx, checkpoints)
@@ -149,8 +166,7 @@ func EraseCheckpoints(ctx context.Context, e *engine.Engine, recordKeys keyrange
 	}
 	var keys []string
 	_, err = e.GetReader().ScanVersions(ctx, checkpoints, timestamp, func(version tree.Entry) bool {
-		var reached checkpoint
-		if read.HasValue(&version) && json.Unmarshal([]byte(version.Value), &reached) == nil && recordKeys.ContainsKey(string(reached.LastKey)) && pattern.MatchesKey(string(reached.LastKey)) {
+		if isSelected(version) {
 			keys = append(keys, version.Key)
 		}
 		return true

@@ -12,10 +12,12 @@ import (
 	"github.com/nuvola-fleet/ledger"
 	"github.com/nuvola-fleet/ledger/internal/catalog"
 	"github.com/nuvola-fleet/ledger/internal/engine"
+	"github.com/nuvola-fleet/ledger/internal/format/codec"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
 	"github.com/nuvola-fleet/ledger/internal/format/tree"
 	"github.com/nuvola-fleet/ledger/internal/indexing"
+	"github.com/nuvola-fleet/ledger/internal/jobs/removal"
 	"github.com/nuvola-fleet/ledger/internal/policy"
 	"github.com/nuvola-fleet/ledger/internal/read"
 	"github.com/nuvola-fleet/ledger/internal/txn"
@@ -51,7 +53,15 @@ func (b backfill) storeDuplicates(ctx context.Context, duplicates []tabletype.Du
 		if err != nil {
 			return err
 		}
-		hashes[position] = indexing.HashValue(encoded)
+		hashes[position] = catalog.HashValue(encoded)
+	}
+	if b.engine.GetResolver().Partitions.Directory.Format.HasFormat(codec.Format4) {
+		if err := b.storeWholeHashes(ctx, hashes); err != nil {
+			return err
+		}
+		for position, hash := range hashes {
+			hashes[position] = catalog.ShortenHash(hash)
+		}
 	}
 	_, err := editStoredTable(ctx, b.engine, b.index.Table, func(_ *catalog.Catalog, table *catalog.StoredTable) (bool, error) {
 		stored := table.FindIndex(b.index.Name)
@@ -62,6 +72,14 @@ func (b backfill) storeDuplicates(ctx context.Context, duplicates []tabletype.Du
 		return true, nil
 	})
 	return err
+}
+
+func (b backfill) storeWholeHashes(ctx context.Context, hashes []uint64) error {
+	return removal.NewRemover(b.engine).RunTransaction(ctx, func(run *engine.Run) error {
+		data, err := json.Marshal(catalog.Duplicates{IndexID: b.index.Stored.ID, Hashes: hashes})
+		run.Transaction.AddWrite(head.Write{Operation: head.OperationPut, Key: catalog.GetDuplicatesKey(b.index.Stored.ID), Value: string(data)})
+		return cmp.Or(err, b.requireFences(run))
+	})
 }
 
 func (b backfill) loadCheckpoint(ctx context.Context) (reached checkpoint, err error) {

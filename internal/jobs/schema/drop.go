@@ -283,6 +283,9 @@ func eraseDroppedEntries(ctx context.Context, e *engine.Engine, c *catalog.Catal
 	if err != nil {
 		return nil, err
 	}
+	if err := EraseDuplicates(ctx, e, func(indexID, _ uint64) bool { return slices.Contains(ids, indexID) }); err != nil {
+		return nil, err
+	}
 	return ids, remover.EraseVersions(ctx, purges)
 }
 
