@@ -66,6 +66,7 @@ func listFilterCases() map[string]filterCase {
 		"replacedExpiry":       {[]string{withExpiry, formatExport(false, 100, formatReplaced("log/"))}, current},
 		"trim":                 {[]string{withHistory, formatExport(true, 100, floor+`"removal":1},"timestamp":1}`, otherErasedKey)}, current},
 		"joinedErasure":        {[]string{withHistory, formatExport(true, 100, floor+`"removal":1,"offset":18446744073709551615}}`)}, current},
+		"drop":                 {[]string{withHistory, formatExport(true, 100, floor+`"removal":1,"records":128}}`)}, current},
 		"replacedErasure":      {[]string{withHistory, formatExport(true, 100, formatValue("a", "", 2), formatValue("a", "current", 3), floor+`"removal":2}}`, formatReplaced("a"))}, []string{"", "current"}},
 		"deletedLegacyValue":   {[]string{withLegacyValue, legacyDeletion}, current},
 		"replacedLegacyValue":  {[]string{withLegacyValue, legacyDeletion, formatExport(false, 200, formatReplaced("b"))}, current},

@@ -12,7 +12,7 @@
 
 **Fix and cost.** [Each cause has its own value](removal-kinds.md).
 
-**Tests.** `TestFeedDeliversNoDeletedKeyUnderJoinedFloor`, `TestFeedDeliversNoDeletedKeyOfDroppedTable`, `TestFloorInsideStreamRefusesEarlierPositions` and `TestDropLeavesNoRecordKeyInStartKey` failed before the fix.
+**Tests.** `TestFeedDeliversNoDeletedKeyUnderJoinedFloor`, `TestFeedDeliversNoDeletedKeyOfDroppedTable`, `TestFloorInsideStreamRefusesEarlierPositions`, `TestDropLeavesNoRecordKeyInStartKey` and the case `drop` of `TestLiveImportOmitsRemovedVersions` failed before the fix.
 
 A reading of the code found one more: a joined floor has only its latest timestamp, so a restored database could take an erasure from before its restore for a later one, and skip the scan of its indexes.
 A joined floor now counts as earlier. That was not reproduced.
