@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/cespare/xxhash/v2"
+
 	"github.com/nuvola-fleet/ledger/internal/catalog"
 	"github.com/nuvola-fleet/ledger/table/tabletype"
 )
@@ -21,6 +23,26 @@ func (e *unbuiltIndexError) Error() string {
 
 func (e *unbuiltIndexError) Unwrap() error { return catalog.ErrIndexNotReady }
 
+// HashValue returns the hash of an encoded index value. A collision only refuses a write.
+func HashValue(encoded string) uint64 { return xxhash.Sum64String(encoded) }
+
+// ShortenHash keeps 11 bits of hash, as many as the floor of an erasure keeps of a value. See catalog.Duplicates.
+func ShortenHash(hash uint64) uint64 { return hash % (1 << 11) }
+
+// checkValueIsIndexed reports whether each record that has the value of entry has its entry in that unique index, which is not built.
+func (s *RunState) checkValueIsIndexed(entry catalog.IndexEntry) (bool, error) {
+	hashes := entry.Index.Stored.DuplicateHashes
+	if slices.Contains(hashes, ShortenHash(HashValue(entry.Value))) {
+		stored, err := s.Transaction.GetStoredEntries(s.Context, catalog.GetDuplicatesKey(entry.Index.Stored.ID))
+		if err != nil {
+			return false, err
+		}
+		duplicates, _ := catalog.DecodeDuplicates(stored[0]) // It has no hashes after an erasure.
+		hashes = duplicates.Hashes
+	}
+	return len(hashes) > 0 && !slices.Contains(hashes, HashValue(entry.Value)), nil
+}
+
 // checkUnbuiltIndexes fails if change gives its record a new value that a unique index cannot check.
 func (c *recordChange) checkUnbuiltIndexes(s *RunState) error {
 	table := c.bound
@@ -33,7 +55,7 @@ func (c *recordChange) checkUnbuiltIndexes(s *RunState) error {
 		if slices.Contains(kept, entry) {
 			continue
 		}
-		if isIndexed, err := entry.Index.Stored.CheckValueIsIndexed(s.Context, s.Transaction, entry.Value); err != nil {
+		if isIndexed, err := s.checkValueIsIndexed(entry); err != nil {
 			return err
 		} else if !isIndexed {
 			return &unbuiltIndexError{entry.Index.IndexDeclaration, entry.Value}

@@ -11,6 +11,7 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
 	"github.com/nuvola-fleet/ledger/internal/format/tree"
+	"github.com/nuvola-fleet/ledger/internal/indexing"
 	"github.com/nuvola-fleet/ledger/internal/jobs/removal"
 	"github.com/nuvola-fleet/ledger/internal/jobs/schema"
 	"github.com/nuvola-fleet/ledger/internal/read"
@@ -199,7 +200,7 @@ func (c *entryCollector) eraseDuplicates(ctx context.Context) error {
 			hashesByIndex[index.ID] = map[uint64]bool{}
 			prefixSize := len(catalog.GetEntryPrefix(index.ID))
 			for _, entry := range c.entries[index.ID] {
-				hashesByIndex[index.ID][catalog.HashValue(entry.Start[prefixSize:])] = true
+				hashesByIndex[index.ID][indexing.HashValue(entry.Start[prefixSize:])] = true
 			}
 		}
 	}

@@ -7,7 +7,7 @@ import (
 	"testing"
 
 	"github.com/nuvola-fleet/ledger"
-	"github.com/nuvola-fleet/ledger/internal/catalog"
+	"github.com/nuvola-fleet/ledger/internal/indexing"
 	"github.com/nuvola-fleet/ledger/internal/lab/jobtest"
 	"github.com/nuvola-fleet/ledger/internal/lab/remnants"
 	"github.com/nuvola-fleet/ledger/table"
@@ -17,11 +17,11 @@ import (
 func TestErasureLeavesNoHashOfDuplicateValue(t *testing.T) {
 	hashValue := func(value string) uint64 {
 		encoded, _ := tuple.EncodeTuple(tuple.Tuple{value}) // A string is supported.
-		return catalog.HashValue(encoded)
+		return indexing.HashValue(encoded)
 	}
 	const duplicate = "ada@test"
 	var colliding string
-	for number := 0; colliding == "" || catalog.ShortenHash(hashValue(colliding)) != catalog.ShortenHash(hashValue(duplicate)); number++ {
+	for number := 0; colliding == "" || indexing.ShortenHash(hashValue(colliding)) != indexing.ShortenHash(hashValue(duplicate)); number++ {
 		colliding = fmt.Sprint(number)
 	}
 	for _, dropsIndex := range []bool{false, true} {

@@ -53,14 +53,14 @@ func (b backfill) storeDuplicates(ctx context.Context, duplicates []tabletype.Du
 		if err != nil {
 			return err
 		}
-		hashes[position] = catalog.HashValue(encoded)
+		hashes[position] = indexing.HashValue(encoded)
 	}
 	if b.engine.GetResolver().Partitions.Directory.Format.HasFormat(codec.Format4) {
 		if err := b.storeWholeHashes(ctx, hashes); err != nil {
 			return err
 		}
 		for position, hash := range hashes {
-			hashes[position] = catalog.ShortenHash(hash)
+			hashes[position] = indexing.ShortenHash(hash)
 		}
 	}
 	_, err := editStoredTable(ctx, b.engine, b.index.Table, func(_ *catalog.Catalog, table *catalog.StoredTable) (bool, error) {
