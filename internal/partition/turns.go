@@ -49,6 +49,7 @@ func (t Turns) AcquireTurn(ctx context.Context, request turn.Request) (turn.Gran
 		}
 	}
 	request.TurnTimeout = t.manager.Store.GetDelay(policy.MaxExclusiveDuration) // A local closure cannot die alone.
+	request.YieldDelay = t.manager.Store.GetDelay(policy.YieldDelay)
 	return t.manager.turns.AcquireTurn(ctx, request, func() (*View, error) {
 		return t.manager.LoadHead(ctx, request.GetFirstKey(), Freshness{MaxAge: t.manager.Store.GetDelay(policy.MaxRaceViewAge)})
 	})

@@ -15,6 +15,10 @@ const (
 	TurnRecheckInterval = Interval(5 * time.Millisecond)
 	// PrewriteDuration covers the wait for a PUT in flight and the PUT itself, in nearly all attempts. A read at an owner takes no longer.
 	PrewriteDuration = Interval(200 * time.Millisecond)
+	// YieldDelay covers a GET and a PUT of another instance.
+	YieldDelay = Interval(160 * time.Millisecond)
+	// WaitersPerBackoff divides the count of calls that wait behind a racing one. The result divides its backoff.
+	WaitersPerBackoff = 4
 	// MaxAddDelay is how long an add or a merge waits for the closures of its key. It is twice what one batch of them stops those for.
 	MaxAddDelay = 2 * PrewriteDuration
 	// ContentionMemory is for how long after a conflict or a wait the closures of a key take turns,

@@ -113,6 +113,7 @@ func (c *call) hasLostRace(ctx context.Context, key string) bool {
 	if view == nil { // The version has been flushed.
 		return c.queue.lossCount > 0
 	}
+	c.queue.race.winnerQueueTime = getWinnerQueueTime(&winner, c.partitions.GetMaxWallMicros())
 	return len(c.queue.lastRun.writes[key]) > 0 && winner.Flags&head.FlagReadModifyWrite != 0 && c.partitions.Turns.CanWinRace(view)
 }
 

@@ -27,6 +27,8 @@ type raceState struct {
 	hasPrewrites bool
 	// hasTicket means that the call has lost a race, or has waited for older calls.
 	hasTicket bool
+	// winnerQueueTime is that of the last version that the call has lost to or has deferred to.
+	winnerQueueTime time.Duration
 	// startedAt is the start of its first round. roundStartedAt is that of the current one, or zero.
 	startedAt, roundStartedAt time.Time
 }
@@ -81,7 +83,8 @@ func (c *call) deferToOlderCalls(ctx context.Context, t *Transaction) bool {
 		q.race.key, q.race.hasPrewrites = version.Key, len(keys) < len(t.writes)
 		wallMicros := c.partitions.GetMaxWallMicros()
 		idleTime := time.Duration(wallMicros-version.Timestamp) * time.Microsecond
-		wait := policy.GetTicketWait(time.Since(c.startedAt), getWinnerQueueTime(version, wallMicros), idleTime, getRemainingTime(ctx)-2*c.getContendedCommitTime(ctx), c.store.GetSlowRoundTrip())
+		q.race.winnerQueueTime = getWinnerQueueTime(version, wallMicros)
+		wait := policy.GetTicketWait(time.Since(c.startedAt), q.race.winnerQueueTime, idleTime, getRemainingTime(ctx)-2*c.getContendedCommitTime(ctx), c.store.GetSlowRoundTrip())
 		if wait > 0 {
 			q.key, q.backoffEnd, q.race.hasTicket = version.Key, time.Now().Add(wait), true
 			return true
@@ -125,7 +128,8 @@ func (a *attempt) recordLostRace(ctx context.Context) {
 	race.startedAt, race.hasTicket = cmp.Or(race.startedAt, race.roundStartedAt), true
 	isSkipped := len(a.plan.prewrites) > 0 && len(a.prewritten) == 0
 	if isSkipped || len(a.prewritten) > 0 && !a.call.hasVaryingPrewrites || time.Since(race.roundStartedAt) >= policy.GetRaceRoundDuration(roundTrip) {
-		backoff := a.Settings.AddJitter(policy.GetRoundBackoff(time.Since(race.startedAt), getRemainingTime(ctx), roundTrip))
+		// A winner that has hardly waited shows that few instances race. A long backoff would leave the key to younger calls.
+		backoff := a.Settings.AddJitter(policy.GetRoundBackoff(min(time.Since(race.startedAt), race.winnerQueueTime), getRemainingTime(ctx), roundTrip))
 		race.roundStartedAt, a.call.queue.backoffEnd = time.Time{}, time.Now().Add(backoff)
 	}
 }

@@ -27,6 +27,8 @@ type member struct {
 	sources []*member
 	// hasFailed means that it is not expected to commit.
 	hasFailed bool
+	// isYielding means that its turn ends a streak.
+	isYielding bool
 
 	// timestamp is predicted for a Commit that applies at dueAt. isPinned means that a closure relies on it.
 	timestamp uint64

@@ -173,7 +173,7 @@ func (t *Table) predictVersions(m *member) (versions []Version, awaited chan str
 			continue
 		}
 		version := source.versions[q.key]
-		if version.IsUnknown || m.ReadsStored {
+		if m.isYielding = m.isYielding || m.YieldDelay > 0 && q.streak.checkIsOver(m); version.IsUnknown || m.ReadsStored || m.isYielding {
 			return nil, source.getNextEvent()
 		}
 		if m.NeedsTimestamps {

@@ -36,6 +36,8 @@ type Request struct {
 	WaitTimeout, TurnTimeout time.Duration
 	// Backoff delays a turn that has no predicted version to read. It applies without an owner, where instances race for the head.
 	Backoff time.Duration
+	// YieldDelay is set without an owner. It is the pause after a streak, in which another instance can win the key.
+	YieldDelay time.Duration
 	// HasLost means that the call has had a conflict, so that others should take turns too.
 	HasLost bool
 	// NeedsTimestamps means that the closure sees the timestamps of the versions.
@@ -101,6 +103,7 @@ type keyQueue struct {
 	// maxDelay is the longest recent time from an announcement to its Commit, which arrived at delayedAt.
 	maxDelay  time.Duration
 	delayedAt time.Time
+	streak    streak
 }
 
 // NewTable returns an empty Table.
@@ -136,7 +139,7 @@ func (t *Table) AcquireTurn(ctx context.Context, request Request, loadView func(
 			}
 		}
 	}
-	if len(versions) == 0 && request.Backoff > 0 && background.SleepFor(waitContext, time.Until(backoffEnd)) != nil {
+	if len(versions) == 0 && t.waitForBackoff(waitContext, m, backoffEnd) != nil {
 		return Grant{}, ctx.Err()
 	}
 	view, err := loadView()
@@ -151,6 +154,27 @@ func (t *Table) AcquireTurn(ctx context.Context, request Request, loadView func(
 	defer t.mutex.Unlock()
 	t.setTimeoutLocked(m, request.TurnTimeout)
 	return Grant{View: view, Versions: versions}, nil
+}
+
+// waitForBackoff delays the turn of m, which has no predicted version to read.
+//
+// The backoff after a lost race suits hundreds of racing instances. The calls that wait behind m do not race, so they shorten it.
+func (t *Table) waitForBackoff(ctx context.Context, m *member, backoffEnd time.Time) error {
+	startedAt := time.Now()
+	backoff, minDelay := backoffEnd.Sub(startedAt), time.Duration(0)
+	if m.isYielding {
+		minDelay = m.YieldDelay
+	}
+	if m.HasLost && m.YieldDelay > 0 && backoff > m.YieldDelay {
+		if err := background.SleepFor(ctx, m.YieldDelay); err != nil { // The calls that have lost with m queue again meanwhile.
+			return err
+		}
+		backoff /= time.Duration(max(t.CountWaiters(&m.Request)/policy.WaitersPerBackoff, 1))
+	}
+	if delay := time.Until(startedAt.Add(max(backoff, minDelay))); delay > 0 {
+		return background.SleepFor(ctx, delay)
+	}
+	return nil
 }
 
 func addStoredVersions(versions []Version, view *delivery.View, request *Request) []Version {
