@@ -4,6 +4,7 @@ import (
 	"crypto/hmac"
 	"crypto/sha256"
 	"encoding/base64"
+	"slices"
 )
 
 // signatureSize is that of a truncated HMAC-SHA-256.
@@ -33,7 +34,7 @@ func (k SigningKey) SignText(kind Kind, payload []byte) string {
 	if k == (SigningKey{}) {
 		return SealText(kind, payload)
 	}
-	signed := append(payload[:len(payload):len(payload)], k.computeCode(kind, payload)...)
+	signed := slices.Concat(payload, k.computeCode(kind, payload))
 	return base64.RawURLEncoding.EncodeToString(Envelope{Kind: kind, Version: Format4}.SealPayload(signed))
 }
 

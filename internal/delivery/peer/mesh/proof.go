@@ -59,13 +59,13 @@ func (m *membership) listSuccessors(maxCount int) (successors []Member) {
 // It returns that one, or 0. A batch follows only a stored suspicion, so an instance without the store sends no more calls than usual.
 func (m *membership) findProvenSuccessor(ctx context.Context, batch []Member) (MemberID, error) {
 	for ; len(batch) > 0; batch = m.listSuccessors(len(batch) * policy.ProofBatchGrowth) {
-		failures := make([]error, len(batch))
+		failures := make([]error, len(batch)+1) // The last stays nil.
 		var group sync.WaitGroup
 		for index, member := range batch {
 			group.Go(func() { failures[index] = m.verifyMember(ctx, member.ID) })
 		}
 		group.Wait()
-		provenIndex := slices.Index(append(failures, nil), nil)
+		provenIndex := slices.Index(failures, nil)
 		if err := m.suspectMembers(ctx, batch[:provenIndex], failures[0]); err != nil {
 			return 0, err
 		}
