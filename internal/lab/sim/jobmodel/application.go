@@ -144,6 +144,12 @@ func (m *model) startDeletionInBatches() {
 	kind, query, changes := m.drawDeletion()
 	// earlierCounts tells which records have been written during the call. Those may stay.
 	earlierCounts := maps.Clone(m.changeCounts)
+	type jobKey struct {
+		*job
+		key string
+	}
+	// coveredCounts has the keys that were absent while the call was deleting. Once it is complete, no job may write those.
+	coveredCounts := map[jobKey]int{}
 	m.startCall("delete_in_batches", fmt.Sprint(slices.Sorted(maps.Keys(changes))), m.withInstance(func(ctx context.Context, db *ledger.DB) error {
 		if kind == kindMember {
 			return members.DeleteRangeInBatches(ctx, db, query)
@@ -158,13 +164,18 @@ func (m *model) startDeletionInBatches() {
 		}
 		for key := range changes {
 			_, isDeleted := previous[key]
+			isAbsent := m.current[key] == ""
 			isComplete := c.hasEnded && c.err == nil
-			if isComplete && m.current[key] != "" && m.changeCounts[key] == earlierCounts[key] {
+			if isComplete && !isAbsent && m.changeCounts[key] == earlierCounts[key] {
 				m.addViolation("the deletion has left %s", key)
 			}
 			for _, j := range m.jobs {
-				j.laterKeys[key] = j.laterKeys[key] || isDeleted || isComplete && m.current[key] == "" && c.segmentCount == 1
-				j.skippableKeys[key], j.keepableKeys[key] = true, j.keepableKeys[key] || m.current[key] == ""
+				if isAbsent && (len(previous) > 0 || c.segmentCount == 1) {
+					coveredCounts[jobKey{j, key}] = m.changeCounts[key]
+				}
+				coveredCount, isCovered := coveredCounts[jobKey{j, key}]
+				j.laterKeys[key] = j.laterKeys[key] || isDeleted || isComplete && isCovered && coveredCount == m.changeCounts[key]
+				j.skippableKeys[key], j.keepableKeys[key] = true, j.keepableKeys[key] || isAbsent
 			}
 		}
 		if c.err != nil && !c.isTransientError() && (c.segmentCount == 1 || !errors.Is(c.err, table.ErrSchemaMismatch)) { // A drop may have run during a pause.

@@ -62,7 +62,7 @@ func (m *model) newCall(name, description string, run func(context.Context, obje
 func (m *model) continueCall(c *call, stopPointCount int) {
 	c.segmentCount++
 	c.runUntil(stopPointCount, c.done)
-	if c.checkSegment(c); c.hasEnded || m.random.DrawBool(0.5) {
+	if c.checkSegment(c); c.hasEnded || m.random.DrawBool(0.3) {
 		m.killCall(c)
 	}
 }

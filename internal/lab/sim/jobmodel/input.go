@@ -106,10 +106,7 @@ type rawInput struct {
 }
 
 func (m *model) drawRawInput() rawInput {
-	if len(m.rawInputs) > 0 && m.random.DrawBool(0.5) {
-		return workload.DrawElement(m.random, m.rawInputs...)
-	}
-	input, maxValueCount := rawInput{values: map[string][]string{}}, m.random.DrawInt(1, 3)
+	input, maxValueCount := rawInput{values: map[string][]string{}}, workload.DrawElement(m.random, 1, 1, 3)
 	start, end := m.drawRange()
 	for number := start; number < end; number++ {
 		key := makeKey(kindRaw, number)
@@ -122,12 +119,11 @@ func (m *model) drawRawInput() rawInput {
 			input.lines, input.values[key] = input.lines+line+"\n", append(input.values[key], value)
 		}
 	}
-	m.rawInputs = append(m.rawInputs, input)
 	return input
 }
 
 func (m *model) startRawImport() {
-	input, overwrites, j := m.drawRawInput(), m.random.DrawBool(0.5), m.newJob()
+	input, overwrites, j := workload.DrawElement(m.random, m.rawInputs...), m.random.DrawBool(0.5), m.newJob()
 	j.isRaw, j.selectValues = true, func(state) map[string][]string { return input.values }
 	j.run = func(ctx context.Context, store objectstore.Store) error {
 		_, err := admin.ImportRecords(ctx, store, strings.NewReader(input.lines), admin.ImportOptions{JobID: j.id, Overwrite: overwrites, DatabaseOptions: []ledger.Option{m.settings}})

@@ -13,6 +13,7 @@ import (
 	"fmt"
 	"log/slog"
 	"maps"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -83,8 +84,14 @@ func (m *model) runSteps() {
 	}
 	defer m.closeInstance(m.db)
 	defer m.closeInstance(m.source)
-	steps := m.selectSteps()
-	for index := 0; index < stepCount && m.Violation == ""; index++ {
+	starts, others := m.selectSteps()
+	steps := slices.Concat(starts, others, []func(){m.resumeJob, m.resumeJob, m.cancelJob, m.resumeCall, m.resumeCall})
+	remainingCount := stepCount
+	if r.DrawBool(0.5) {
+		m.runNestedJobs(starts, others, r.DrawInt(1, 3))
+		remainingCount /= 3
+	}
+	for ; remainingCount > 0 && m.Violation == ""; remainingCount-- {
 		workload.DrawElement(r, steps...)()
 	}
 	for m.Violation == "" && len(m.jobs) > 0 {
@@ -103,29 +110,63 @@ func (m *model) runSteps() {
 	}
 }
 
+// runNestedJobs starts depth jobs, each over the one before, and cancels them newest first. Independent steps rarely reach such a state.
+func (m *model) runNestedJobs(starts, others []func(), depth int) {
+	r := m.random
+	runOthers := func() {
+		for count := r.IntN(3); count > 0 && m.Violation == ""; count-- {
+			workload.DrawElement(r, others...)()
+		}
+	}
+	runOthers()
+	earlierCount := len(m.jobs)
+	workload.DrawElement(r, starts...)()
+	if runOthers(); depth > 1 && m.Violation == "" {
+		m.runNestedJobs(starts, others, depth-1)
+		for range r.IntN(3) {
+			workload.DrawElement(r, starts...)()
+			for m.Violation == "" && len(m.jobs) > earlierCount+1 && r.DrawBool(0.8) {
+				m.resumeJob()
+			}
+		}
+	}
+	for range len(m.pausedCalls) {
+		m.resumeCall()
+	}
+	for runOthers(); m.Violation == "" && len(m.jobs) > earlierCount; {
+		m.finishCancellation(m.jobs[len(m.jobs)-1])
+	}
+}
+
 // selectSteps fills the database, and returns the steps of this seed. A step is listed once for each unit of its weight.
-func (m *model) selectSteps() []func() {
-	steps := []func(){m.resumeJob, m.resumeJob, m.cancelJob, m.resumeCall, m.resumeCall}
+func (m *model) selectSteps() (starts, others []func()) {
 	var optional []func()
 	if m.random.DrawBool(0.3) {
 		m.writeRawKeys()
-		steps = append(steps, m.startRawImport, m.startRawImport, m.writeRawKeys)
-		optional = []func(){m.deleteRawRange, m.eraseRawKey, m.applyRetention}
+		for range m.random.DrawInt(2, 3) {
+			m.rawInputs = append(m.rawInputs, m.drawRawInput())
+		}
+		starts, others = []func(){m.startRawImport, m.startRawImport}, []func(){m.writeRawKeys}
+		optional = []func(){m.deleteRawRange, m.eraseRawKey, m.applyRetention, m.resumeCall}
 	} else {
 		m.saveSnapshot()
 		m.writeRecords()
-		steps = append(steps, m.startRestore, m.startRestore, m.startImport, m.writeRecords, m.saveSnapshot)
+		starts, others = []func(){m.startRestore, m.startRestore, m.startImport}, []func(){m.writeRecords, m.saveSnapshot}
 		optional = []func(){
-			m.exportSource, m.runIdempotentCall, m.deleteRange, m.startDeletionInBatches, m.appendEvents, m.appendEvents, m.deleteStream, m.pollEvents, m.pollEvents,
-			m.applyExpiry, m.applyRetention, m.eraseMember, m.removeCollections, m.toggleIndex, m.takeEmail,
+			m.exportSource, m.runIdempotentCall, m.deleteRange, m.startDeletionInBatches, m.startDeletionInBatches, m.appendEvents, m.appendEvents, m.deleteStream, m.pollEvents, m.pollEvents,
+			m.applyExpiry, m.applyRetention, m.applyRetention, m.eraseMember, m.removeCollections, m.toggleIndex, m.takeEmail,
 		}
+	}
+	// A seed with one optional step repeats that, and so reaches its rarer orders.
+	if m.random.DrawBool(0.5) {
+		return starts, append(others[:1], slices.Repeat([]func(){workload.DrawElement(m.random, optional...)}, 2)...)
 	}
 	for _, step := range optional {
 		if m.random.DrawBool(0.4) {
-			steps = append(steps, step)
+			others = append(others, step)
 		}
 	}
-	return steps
+	return starts, others
 }
 
 func (m *model) openInstance(store objectstore.Store) *ledger.DB {

@@ -30,8 +30,12 @@ func TestJobsMatchModel(t *testing.T) {
 		}
 	}
 	t.Logf("%d seeds: %v", *seedCount, counters)
-	for _, name := range []string{"completed", "canceled", "resumed_call", "parent_changed", "refused_consumer", "raw_import", "retention", "expiry", "delete_in_batches"} {
-		if counters[name] == 0 && *seedCount >= defaultSeedCount {
+	// A batch must reach each counter once it has so many seeds that it expects at least 12 of that.
+	for name, minSeedCount := range map[string]uint64{
+		"completed": defaultSeedCount, "canceled": defaultSeedCount, "resumed_call": defaultSeedCount, "raw_import": defaultSeedCount, "retention": defaultSeedCount,
+		"expiry": defaultSeedCount, "delete_in_batches": defaultSeedCount, "parent_changed": 300, "refused_consumer": 2000, "unreverted": 2000,
+	} {
+		if counters[name] == 0 && *seedCount >= minSeedCount {
 			t.Errorf("counter %s is 0, expected the seeds to reach it", name)
 		}
 	}
