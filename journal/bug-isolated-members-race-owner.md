@@ -34,10 +34,11 @@ Each row adds to the one before it, and lists all its runs. A seed does not fix 
 | Row 4, a short timeout for an owner that has lost races, and fewer polls | 100, 100, 99.98, 100 | 2.0, 2.0, 0.6, 1.7 |
 | Row 6 | 100, 100, 100 | 0.4, 0.4, 1.3 |
 | A Commit needs more time if the mailbox is late | 99.99, 100 | 0.2, 1.1 |
-| Row 5 | 100, 100 | 0.7, 0.4 |
+| Row 5 | 100, 100, 100 | 0.7, 0.4, 0.9 |
 | The last two rows with three org heads and the default `TargetDemand` | 100; 100 | 0.5; 0.1 |
 
-In those last runs the isolated members answered 98% of their publishes. With `flap=5,owners` instead, the flapping members answered 98.7%, against 87.5% in version 0.5, and 57% of their polls against 64% (one run each).
+With three org heads, the isolated members answered 98% of their publishes, and the `publish` p99 of the others was 1.1 s over the whole cut. With one, the last run had 94% and 1.4 s.
+With `flap=5,owners` instead, the flapping members answered 98.7%, against 87.5% in version 0.5, and 57% of their polls against 64% (one run each).
 
 ## Wrong guesses
 

@@ -16,8 +16,8 @@ A member whose requests are being refused asks first, and such a peer answers wi
 | Virtual time | Version 0.5 | Now |
 | --- | --- | --- |
 | 30 members, 90% of the requests refused: PUTs per member and second; resignations | 11; 17 | Under 0.7; 0 |
-| 200 members on 10 storage nodes with `bucket-limit=0.15`: publishes answered | 98.2% | 100% and 99.98% |
-| The same: publishes and polls in the worst late 5 s | 92.3% | 100% and 100% |
+| 200 members on 10 storage nodes with `bucket-limit=0.15`: publishes answered | 98.2% | 100%, 99.98% and 99.95% |
+| The same: publishes and polls in the worst late 5 s | 92.3% | 100% in all three |
 
 **Wrong guess.** With three tries, and a peer that reported success if either of its two PUTs passed, a member still resigned in one of several hundred runs at 50%. With five tries and any refusal counting, none did in 500.
 

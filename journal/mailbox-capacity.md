@@ -71,7 +71,7 @@ go test ./internal/lab/bench -run 'TestVirtual$' -v -timeout 30m -args -workload
 | Code | Publishes answered | In the worst late 5 s | Unknown outcomes | GETs, PUTs and MB per second |
 | --- | --- | --- | --- | --- |
 | Version 0.5 | 33% | 11% | 23% | 7,000; 2,400; 150 |
-| **Now** | 99.86% | 99.97% | 0.03% | 9,100; 2,700; 53 |
+| **Now**, before and after the last changes | 99.86%, 99.84% | 99.97%, 99.57% | 0.03%, 0.01% | 9,100; 2,700; 53 |
 | Now, with `-storage-base-load=55e6`, which leaves two thirds of the bandwidth | 77% | 53% | 1.8% | 8,600; 2,300; 52 |
 
 ## Cost
