@@ -160,7 +160,7 @@ func (r Remover) eraseStages(ctx context.Context, stages [][]head.Purge) (err er
 		return err
 	}
 	// That includes the entries of an interrupted attempt, whose keys this one may no longer derive.
-	if err := r.unlogErasures(ctx, logged); err != nil {
+	if err := r.unlogErasures(ctx, logged, getAllRanges(purges)); err != nil {
 		return err
 	}
 	return r.logErasedKeys(ctx, purges)

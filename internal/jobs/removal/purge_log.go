@@ -6,6 +6,7 @@ import (
 
 	"github.com/nuvola-fleet/ledger/internal/format/codec"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
+	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
 	"github.com/nuvola-fleet/ledger/internal/storeio"
 )
 
@@ -45,26 +46,33 @@ func (r Remover) logPurges(ctx context.Context, purges []head.Purge) ([]head.Pur
 	})
 }
 
-// unlogErasures removes those of purges that may name erased keys from the log.
-func (r Remover) unlogErasures(ctx context.Context, purges []head.Purge) (err error) {
-	if len(purges) > 0 {
-		_, err = r.ReadPurgeLog(ctx, purges)
+// unlogErasures removes those of logged that may name erased keys from the log, and the later entries
+// that overlap erasedKeys. Another call of the same job may have added those, and may never finish.
+func (r Remover) unlogErasures(ctx context.Context, logged []head.Purge, erasedKeys keyrange.Set) (err error) {
+	if len(logged) > 0 {
+		_, err = r.removeLoggedErasures(ctx, logged, erasedKeys)
 	}
 	return err
 }
 
 // ReadPurgeLog creates the log if it is missing, and returns its entries. It first removes those of expired that may name erased keys.
 func (r Remover) ReadPurgeLog(ctx context.Context, expired []head.Purge) ([]head.Purge, error) {
-	erasures := slices.DeleteFunc(slices.Clone(expired), func(purge head.Purge) bool {
-		return purge.Removal == head.RemovalTrimmed || purge.Removal == head.RemovalJobCleanup
-	})
+	return r.removeLoggedErasures(ctx, expired, nil)
+}
+
+func (r Remover) removeLoggedErasures(ctx context.Context, selected []head.Purge, keys keyrange.Set) ([]head.Purge, error) {
 	return r.updatePurgeLog(ctx, func(logged []head.Purge) []head.Purge {
-		return append([]head.Purge{{}}, omitPurges(logged[min(len(logged), 1):], erasures)...)
+		return append([]head.Purge{{}}, slices.DeleteFunc(logged[min(len(logged), 1):], func(purge head.Purge) bool {
+			isErasure := purge.Removal != head.RemovalTrimmed && purge.Removal != head.RemovalJobCleanup
+			return isErasure && (containsPurge(selected, purge) || slices.ContainsFunc(purge.Ranges, keys.OverlapsRange))
+		})...)
 	})
 }
 
+func containsPurge(purges []head.Purge, purge head.Purge) bool {
+	return slices.ContainsFunc(purges, func(other head.Purge) bool { return other.ID == purge.ID })
+}
+
 func omitPurges(purges, omitted []head.Purge) []head.Purge {
-	return slices.DeleteFunc(purges, func(purge head.Purge) bool {
-		return slices.ContainsFunc(omitted, func(other head.Purge) bool { return other.ID == purge.ID })
-	})
+	return slices.DeleteFunc(purges, func(purge head.Purge) bool { return containsPurge(omitted, purge) })
 }

@@ -33,7 +33,7 @@ var standbyMutations = []Mutation{
 		{"internal/jobs/standby/capture.go", `, LastBlock: c.listUnfinishedPurges()`, ``},
 	}},
 	{"purge-log-keeps-erased-keys", "admin", "TestRemovalsMakeReplicatorReadOnlyTheirKeys", []Edit{
-		{"internal/jobs/removal/erase.go", `r.unlogErasures(ctx, logged)`, `r.unlogErasures(ctx, logged[:0])`},
+		{"internal/jobs/removal/erase.go", `r.unlogErasures(ctx, logged, `, `r.unlogErasures(ctx, logged[:0], `},
 	}},
 	{"planned-promotion-finishes-forced-one", "admin", "TestPlannedPromotionRefusesToFinishForcedOne", []Edit{
 		{"internal/jobs/standby/standby.go", `primary != nil && r.pass.PrimaryFence == 0`, `false`},
