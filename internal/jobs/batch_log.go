@@ -51,20 +51,56 @@ func getBatchPrefix(jobID, writerID string) string {
 	return getBatchLogKeys(jobID).Start + writerID + " "
 }
 
-func logTransaction(run *engine.Run, jobID, writerID, value string) {
-	transaction := run.Transaction.GetAttemptID()
+func logTransaction(run *engine.Run, jobID, writerID string, transaction tree.TransactionID, value string) {
 	run.Transaction.AddAuxiliaryWrite(head.Write{Operation: head.OperationPut, Key: getBatchPrefix(jobID, writerID) + string(transaction[:]), Value: value})
 }
 
 // LogVersions must be called once in each batch of an import or restore, and of its cancellation. isInsertion
 // means that none of the written keys has a value. That spares a cancellation their history.
 func (b *Batch) LogVersions(isInsertion bool) {
+	transaction := b.Transaction.GetAttemptID()
+	if b.job.State == StateCanceling {
+		b.Transaction.RecordError(b.logTransparentBatches(transaction))
+		return
+	}
 	for _, id := range b.job.Predecessors {
-		logTransaction(b.Run, id, b.job.ID, "")
+		logTransaction(b.Run, id, b.job.ID, transaction, "")
 	}
-	if b.job.State == StateRunning {
-		logTransaction(b.Run, b.job.ID, b.job.ID, map[bool]string{true: insertionValue}[isInsertion])
+	logTransaction(b.Run, b.job.ID, b.job.ID, transaction, map[bool]string{true: insertionValue}[isInsertion])
+}
+
+// logTransparentBatches adds transactions of a canceled job to the logs of all unfinished jobs that overlap it.
+func (b *Batch) logTransparentBatches(transactions ...tree.TransactionID) error {
+	imports, err := readOverlappingJobs(b.Run, importDefinitionPrefix, b.job.Scope)
+	for _, other := range imports {
+		for index := 0; index < len(transactions) && other.ID != b.job.ID; index++ {
+			logTransaction(b.Run, other.ID, b.job.ID, transactions[index], "")
+		}
 	}
+	return err
+}
+
+// shareBatchLog precedes the reversals of j. Version 0.5 has let imports without a predecessor write each other's keys, so it gives those its batches.
+func (j *Job) shareBatchLog(ctx context.Context) error {
+	const maxEntryCount = 256
+	log := j.newBatchLog()
+	hasUnrelatedJob, err := runReadStep(ctx, j.Engine, func(run *engine.Run) (bool, error) {
+		imports, err := readOverlappingJobs(run, importDefinitionPrefix, j.Scope)
+		if err != nil || !slices.ContainsFunc(imports, func(other *Job) bool { return other.ID != j.ID && !slices.Contains(j.Predecessors, other.ID) }) {
+			return false, err
+		}
+		return true, log.scanBatches(run.Context)
+	})
+	if err != nil || !hasUnrelatedJob {
+		return err
+	}
+	maps.DeleteFunc(log.origins, func(_ tree.TransactionID, writer origin) bool { return !writer.isOwn() })
+	for transactions := range slices.Chunk(slices.Collect(maps.Keys(log.origins)), maxEntryCount) {
+		if _, err := j.RunBatch(ctx, func(batch *Batch) error { return batch.logTransparentBatches(transactions...) }); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // LogExpiry must be called in a transaction that deletes records, the current versions, because they are due. An unfinished
@@ -88,7 +124,7 @@ func LogExpiry(run *engine.Run, records []tree.Entry) error {
 		if slices.ContainsFunc(records, func(record tree.Entry) bool {
 			return job.Scope.ContainsKey(record.Key) && (record.Timestamp <= job.Cutoff || log.getOrigin(&record) != originForeign)
 		}) {
-			logTransaction(run, job.ID, expiryWriterID, "")
+			logTransaction(run, job.ID, expiryWriterID, run.Transaction.GetAttemptID(), "")
 		}
 	}
 	return nil
@@ -122,14 +158,14 @@ func (l *batchLog) hasOrigin(expected origin) bool {
 func (l *batchLog) addEntry(entry tree.Entry) bool {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	switch {
+	switch transaction := tree.TransactionID([]byte(entry.Key[len(entry.Key)-len(tree.TransactionID{}):])); {
 	case !read.HasValue(&entry):
 	case !strings.HasPrefix(entry.Key, getBatchPrefix(l.job.ID, l.job.ID)):
-		l.origins[entry.Transaction] = originTransparent
+		l.origins[transaction] = originTransparent
 	case entry.Value == insertionValue:
-		l.origins[entry.Transaction] = originInsertion
+		l.origins[transaction] = originInsertion
 	default:
-		l.origins[entry.Transaction] = originOwn
+		l.origins[transaction] = originOwn
 	}
 	return true
 }

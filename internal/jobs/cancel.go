@@ -25,7 +25,7 @@ func CancelJob(ctx context.Context, e *engine.Engine, id string) (Record, error)
 		case job.Kind.IsErasure():
 			return job.Record, fmt.Errorf("%w: job %q of kind %s may have destroyed versions, so it cannot be canceled; resume it", failure.ErrInvalidArgument, id, job.Kind)
 		case job.State == StateCanceling:
-			job.Record, err = job.advanceState(ctx, StateCanceled, handlers[job.Kind].Revert, nil)
+			job.Record, err = job.advanceState(ctx, StateCanceled, revertJob, nil)
 		case job.Kind.IsRemoval():
 			job.Record, err = job.advanceState(ctx, StateCanceling, nil, nil)
 		default:
@@ -37,6 +37,18 @@ func CancelJob(ctx context.Context, e *engine.Engine, id string) (Record, error)
 			return job.Record, err
 		}
 	}
+}
+
+// revertJob is the Runner of Handler.Revert.
+func revertJob(ctx context.Context, job *Job) (json.RawMessage, error) {
+	revert := handlers[job.Kind].Revert
+	if revert == nil {
+		return nil, nil
+	}
+	if err := job.shareBatchLog(ctx); err != nil {
+		return nil, err
+	}
+	return revert(ctx, job)
 }
 
 // checkRevert is the Runner of Handler.CheckRevert.

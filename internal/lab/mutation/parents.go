@@ -55,7 +55,7 @@ var parentMutations = []Mutation{
 		{"internal/jobs/cutoff.go", ` && deletedRanges.ContainsKey(`, ` && len(deletedRanges) < 0 && deletedRanges.ContainsKey(`},
 	}},
 	{"cancellation-takes-reversal-for-own-version", tenantTests, "TestCancellationInCopyWithoutHistoryKeepsInsertedRecords", []Edit{
-		{"internal/jobs/batch_log.go", `l.origins[entry.Transaction] = originTransparent`, `l.origins[entry.Transaction] = originInsertion`},
+		{"internal/jobs/batch_log.go", `l.origins[transaction] = originTransparent`, `l.origins[transaction] = originInsertion`},
 	}},
 	{"restore-omits-idempotency-records", removalTests, "TestRestoreOfDeletedParentRestoresIdempotencyRecords", []Edit{
 		{"internal/jobs/tenant/idempotency.go", `err != nil || !hasDeletion`, `true`},
