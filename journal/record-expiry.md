@@ -41,6 +41,8 @@ Heartbeats follow only rounds that succeed, so an older release that cannot writ
 
 **Wrong guess.** `Clock.GetLatestTime` was documented as a time that one clock cannot lower. An instance that had not yet decided between its clock and a store that was behind returned the earlier one. A lease test found it.
 
+The postponements below have since been [replaced](bug-unfinished-job-stops-expiry.md).
+
 **The simulation showed that a live writer stops a tenant's restore**: the holders of a lease overtook 20 jobs in a row. An operator can stop those or exclude their table, but cannot stop the expiry, which has the same effect
 whenever a record that the job would replace becomes due. A round therefore leaves out the keys of running imports and restores, for an hour at most, because a job can be abandoned. That check was first outside the transaction.
 A deletion in flight then stopped 9 of 24 restores of a tenant in which 10 records expired per second, so the deleting transaction now repeats it.
