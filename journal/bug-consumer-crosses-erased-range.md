@@ -11,4 +11,7 @@ For the erasures of version 0.5, a listing also refuses a position below a floor
 
 **Cost.** Only for a range that starts inside a stream: two reads, a scan of that part, and one more commit. The marker keeps the timestamp and transaction ID of one erased event.
 
-**Tests.** The four in `divided_stream_test.go` failed before the fix.
+**A fault of the first fix.** An independent model-run test erased the prefix `config/app@0042/`, which lies among the keys of a possible stream. The search for the last event read each ordinary key, and the job
+could not start above 32,768 of them. The search now skips such groups, and stops after 64. `TestErasureOfOrdinaryKeysInsideStreamReadsFewOfThem` shows it.
+
+**Tests.** The first four in `divided_stream_test.go` failed before the fix.

@@ -120,6 +120,12 @@ func ListDividedStreams(bound string) (ranges []keyrange.Range) {
 	return ranges
 }
 
+// GetEndOfLowerEvents returns a short bound above all events of the stream of prefix that precede key, an ordinary key among them.
+func GetEndOfLowerEvents(prefix, key string) string {
+	end := len(key) - len(strings.TrimLeft(key[len(prefix)+1:], eventDigits))
+	return key[:min(end+1, len(key))]
+}
+
 // GetKeys returns the range that has the events and the markers of the stream of prefix.
 func GetKeys(prefix string) keyrange.Range {
 	return keyrange.Range{Start: GetFirstPosition(prefix, 0), End: GetFirstPosition(prefix, head.MaxTimestamp)}

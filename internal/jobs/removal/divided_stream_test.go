@@ -3,6 +3,7 @@ package removal_test
 import (
 	"context"
 	"errors"
+	"fmt"
 	"testing"
 	"time"
 
@@ -98,4 +99,34 @@ func TestFloorInsideStreamRefusesEarlierPositions(t *testing.T) {
 		d.eraseOtherRange("z/")
 		d.requireRefusedJobs("joined floor", keys, 4)
 	}, withOneErasureFloor)
+}
+
+// These ordinary keys lie among those that the events of the prefix "config/app" can have.
+func TestErasureOfOrdinaryKeysInsideStreamReadsFewOfThem(t *testing.T) {
+	for _, format := range []string{"config/app@0042/%05d", "config/app@0042%05d/"} {
+		runInDatabase(t, func(t *testing.T, d *database) {
+			const batchSize = 4000
+			for first := 0; first <= ledger.MaxTransactionReads; first += batchSize {
+				d.commitWrites(func(tx *ledger.Tx) {
+					for number := range batchSize {
+						tx.PutValue(fmt.Sprintf(format, first+number), nil)
+					}
+				})
+			}
+			d.requireError(d.db.EraseRange(t.Context(), ledger.KeyRange{Prefix: "config/app@0042"}, jobtest.WithNewID()), nil)
+		})
+	}
+}
+
+func TestErasureFindsLastEventBelowOrdinaryKeys(t *testing.T) {
+	runInDatabase(t, func(t *testing.T, d *database) {
+		keys := d.appendJobs(2)
+		d.putValue("jobs/@0042/a", "1")
+		d.putValue(keys[1]+"/note", "1")
+		resume := d.pauseAfterStart(func(ctx context.Context, db *ledger.DB) error {
+			return db.EraseRange(ctx, ledger.KeyRange{Prefix: "jobs/", Start: keys[1]}, jobtest.WithNewID())
+		})
+		d.requireRefusedJobs("unfinished", keys[:1], 1)
+		d.requireError(resume(), nil)
+	})
 }

@@ -19,11 +19,16 @@ func newMarkerWrite(position string) head.Write {
 	return head.Write{Operation: head.OperationExpire, Key: streams.GetMarkerKey(position)}
 }
 
+// maxSeekCount bounds the groups of ordinary keys that a deletion passes in search of the last event of a stream.
+// Beyond it, the stream gets its marker only before the purge.
+const maxSeekCount = 64
+
 // listDeletionMarkers returns the markers of the transaction that deletes keys, the first part of an erased range.
 func listDeletionMarkers(run *engine.Run, keys keyrange.Range) (markers []head.Write, _ error) {
 	for _, rest := range streams.ListDividedStreams(keys.Start) {
 		prefix := streams.GetPrefix(rest.End)
-		for rest = rest.IntersectRange(keys); !rest.IsEmpty(); {
+		rest = rest.IntersectRange(keys)
+		for seekCount := 0; !rest.IsEmpty() && seekCount < maxSeekCount; seekCount++ {
 			last, err := run.Transaction.GetRange(run.Context, read.Scan{Keys: rest, Reverse: true, Limit: 1, OmitsValues: true})
 			if err != nil {
 				return nil, err
@@ -31,10 +36,11 @@ func listDeletionMarkers(run *engine.Run, keys keyrange.Range) (markers []head.W
 			if len(last) == 0 {
 				break
 			}
-			if rest.End = last[0].Key; streams.GetPrefix(rest.End) == prefix && !streams.IsMarkerKey(rest.End) {
-				markers = append(markers, newMarkerWrite(rest.End))
+			if key := last[0].Key; streams.GetPrefix(key) == prefix && !streams.IsMarkerKey(key) {
+				markers = append(markers, newMarkerWrite(key))
 				break
 			}
+			rest.End = streams.GetEndOfLowerEvents(prefix, last[0].Key)
 		}
 	}
 	return markers, nil
