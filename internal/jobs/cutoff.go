@@ -137,7 +137,7 @@ func (b *Batch) AddKeptCount(count int64) error {
 		return nil
 	}
 	stored, err := b.job.readKeptCount(b.Run)
-	b.Transaction.AddAuxiliaryWrite(head.Write{Operation: head.OperationPut, Key: keptCountPrefix + b.job.ID, Value: strconv.FormatInt(stored+count, 10)})
+	b.Transaction.AddAuxiliaryWrite(head.Write{Operation: head.OperationPut, Key: getRunningKey(b.job.ID, keptCountTag), Value: strconv.FormatInt(stored+count, 10)})
 	return err
 }
 
@@ -147,7 +147,7 @@ func (j *Job) LoadKeptCount(ctx context.Context) (int64, error) {
 }
 
 func (j *Job) readKeptCount(run *engine.Run) (int64, error) {
-	entries, err := run.Source.GetEntries(run.Context, keptCountPrefix+j.ID)
+	entries, err := run.Source.GetEntries(run.Context, getRunningKey(j.ID, keptCountTag))
 	if err != nil || entries[0].IsTombstone() {
 		return 0, err
 	}

@@ -52,7 +52,7 @@ func (j *Job) mayHaveKeys(run *engine.Run, erased keyrange.Set) (bool, error) {
 	if j.Kind != KindImport || j.State != StateRunning {
 		return true, nil
 	}
-	entries, err := run.Source.GetEntries(run.Context, keyFilterPrefix+j.ID)
+	entries, err := run.Source.GetEntries(run.Context, getRunningKey(j.ID, keyFilterTag))
 	if err != nil || entries[0].IsTombstone() {
 		return true, err
 	}

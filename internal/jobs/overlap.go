@@ -105,8 +105,8 @@ func (j *Job) interruptImports(run *engine.Run, keepsJob func(*Job) bool) error 
 // supersedeImports is part of the completion of j. No cancellation of an earlier job changes the result of j afterwards.
 func (j *Job) supersedeImports(run *engine.Run) (hasMore bool, _ error) {
 	if j.Kind.IsErasure() {
-		if err := deleteObsoleteKeys(run); err != nil {
-			return false, err
+		if hasMore, err := deleteObsoleteKeys(run); hasMore || err != nil {
+			return hasMore, err
 		}
 	}
 	if !j.Kind.replacesScope() {
@@ -119,7 +119,7 @@ func (j *Job) supersedeImports(run *engine.Run) (hasMore bool, _ error) {
 	for index, supersededCount := 0, 0; index < len(imports) && err == nil; index++ {
 		earlier, scope := imports[index], imports[index].Scope
 		switch earlier.Scope = earlier.Scope.SubtractSet(j.Scope); {
-		case supersededCount == maxPredecessorCount:
+		case supersededCount == maxPredecessorCount-1: // Each finished job, and j, takes two range deletions.
 			return true, nil
 		case len(earlier.Scope) == 0:
 			supersededCount++

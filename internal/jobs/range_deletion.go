@@ -17,11 +17,8 @@ import (
 // A range deletion gives no version to a key without a value, so the history cannot show an unfinished import or restore
 // that the application has deleted such a key. A range deletion by the application therefore stores that fact:
 //   - For a key that the job has deleted, as a deletion of that key. The cancellation then does not return its value.
-//   - For a key that the job has yet to write, in the deleted ranges of the job. Those exist only while the job
-//     is running, so an erasure, which interrupts it, leaves none of their bounds.
-
-// maxDeletedRangesSize bounds the bytes of a job's deleted ranges. Above it neighbors are joined, which makes the job leave more keys unwritten.
-const maxDeletedRangesSize = 64 << 10
+//   - For a key that the job has yet to write, in the deleted ranges of the job. Only a running job needs those.
+//     An erasure of one of their bounds interrupts the job, and deletes them.
 
 // RangeDeletion is a deletion by the application.
 type RangeDeletion struct {
@@ -68,14 +65,13 @@ func (d RangeDeletion) NotifyJobsInBatch(run *engine.Run, limit int) ([]string, 
 		if len(scope) == 0 {
 			continue
 		}
-		if err = imports[index].addDeletedRanges(run, scope); err == nil {
-			err = imports[index].visitHeldDeletions(run, scope, func(key string) bool {
-				if d.SelectsKey(key) {
-					revertible[key] = true
-				}
-				return len(revertible) < limit
-			})
-		}
+		imports[index].addDeletedRanges(run, scope)
+		err = imports[index].visitHeldDeletions(run, scope, func(key string) bool {
+			if d.SelectsKey(key) {
+				revertible[key] = true
+			}
+			return len(revertible) < limit
+		})
 	}
 	sorted := slices.Sorted(maps.Keys(revertible))
 	return sorted[:min(len(sorted), limit)], err
@@ -100,28 +96,24 @@ func (j *Job) readDeletedRanges(run *engine.Run) (keyrange.Set, error) {
 	if j.State != StateRunning {
 		return nil, nil
 	}
-	entries, err := run.Source.GetEntries(run.Context, deletedRangesPrefix+j.ID)
-	if err != nil || entries[0].IsTombstone() {
-		return nil, err
+	entries, err := run.Source.GetRange(run.Context, read.Scan{Keys: keyrange.ForPrefix(getRunningKey(j.ID, deletedRangeTag))})
+	ranges := make([]keyrange.Range, len(entries))
+	for index, entry := range entries {
+		decoder := codec.NewDecoder(entry.Value)
+		ranges[index] = decoder.GetRange()
+		if err := decoder.FinishDecoding(); err != nil {
+			return nil, fmt.Errorf("a deleted range of job %q: %w", j.ID, err)
+		}
 	}
-	decoder := codec.NewDecoder(entries[0].Value)
-	ranges := codec.GetList(decoder, (*codec.Decoder).GetRange)
-	if err := decoder.FinishDecoding(); err != nil {
-		return nil, fmt.Errorf("the deleted ranges of job %q: %w", j.ID, err)
-	}
-	return keyrange.NewSet(ranges...), nil
+	return keyrange.NewSet(ranges...), err
 }
 
-func (j *Job) addDeletedRanges(run *engine.Run, added keyrange.Set) error {
-	stored, err := j.readDeletedRanges(run)
-	if err != nil || j.State != StateRunning || len(added.SubtractSet(stored)) == 0 {
-		return err
-	}
-	for ranges := keyrange.NewSet(slices.Concat(stored, added)...); ; ranges = CoarsenRanges(ranges, len(ranges)/2) {
+// addDeletedRanges gives each range a key of its own, so that no two deletions conflict.
+func (j *Job) addDeletedRanges(run *engine.Run, added keyrange.Set) {
+	for index := 0; index < len(added) && j.State == StateRunning; index++ {
 		var encoder codec.Encoder
-		if codec.PutList(&encoder, ranges, (*codec.Encoder).PutRange); len(encoder.Bytes) <= maxDeletedRangesSize {
-			run.Transaction.AddWrite(head.Write{Operation: head.OperationPut, Key: deletedRangesPrefix + j.ID, Value: string(encoder.Bytes)})
-			return nil
-		}
+		encoder.PutRange(added[index])
+		key := getRunningKey(j.ID, deletedRangeTag) + computeDigest(j.ID, string(encoder.Bytes))
+		run.Transaction.AddAuxiliaryWrite(head.Write{Operation: head.OperationPut, Key: key, Value: string(encoder.Bytes)})
 	}
 }

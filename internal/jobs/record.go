@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"strings"
 
 	"github.com/nuvola-fleet/ledger/internal/base/failure"
 	"github.com/nuvola-fleet/ledger/internal/engine"
@@ -22,12 +23,17 @@ const (
 	removalDefinitionPrefix = unfinishedPrefix + "d"
 	importDefinitionPrefix  = unfinishedPrefix + "i"
 	progressPrefix          = unfinishedPrefix + "p"
-	// runningPrefix and one more byte start the keys that an import or restore has only in StateRunning.
-	runningPrefix       = unfinishedPrefix + "r"
-	keyFilterPrefix     = runningPrefix + "f"
-	keptCountPrefix     = runningPrefix + "k"
-	deletedRangesPrefix = runningPrefix + "x"
+	// runningPrefix starts the keys that an import or restore needs only in StateRunning. A space and one of the tags follow the ID.
+	runningPrefix = unfinishedPrefix + "r"
 )
+
+const keyFilterTag, keptCountTag, deletedRangeTag = "f", "k", "x"
+
+func getRunningKey(id, tag string) string { return runningPrefix + id + " " + tag }
+
+func deleteRunningKeys(transaction *txn.Transaction, id string) {
+	transaction.DeleteRange(head.DeletedRange{Keys: keyrange.ForPrefix(getRunningKey(id, ""))})
+}
 
 // GetUnfinishedKeys returns the keys that hold the definitions and the progress of jobs.
 func GetUnfinishedKeys() keyrange.Range { return keyrange.ForPrefix(unfinishedPrefix) }
@@ -151,38 +157,39 @@ func readRecord(run *engine.Run, id string) (Record, error) {
 	return decodeRecord(entries[0])
 }
 
-// writeRecord also deletes the other keys of the job that its new state does not need.
+// writeRecord also deletes the other keys of a finished job.
 func writeRecord(transaction *txn.Transaction, record Record) error {
 	encoded, err := json.Marshal(record)
 	transaction.AddWrite(head.Write{Operation: head.OperationPut, Key: recordPrefix + record.ID, Value: string(encoded)})
-	if record.State != StateRunning && !record.Kind.IsRemoval() {
-		for _, prefix := range []string{keyFilterPrefix, keptCountPrefix, deletedRangesPrefix} {
-			transaction.AddAuxiliaryWrite(head.Write{Operation: head.OperationDelete, Key: prefix + record.ID})
-		}
-	}
 	if record.State.IsFinished() {
 		transaction.AddWrite(head.Write{Operation: head.OperationDelete, Key: record.getDefinitionKey()})
 		transaction.AddWrite(head.Write{Operation: head.OperationDelete, Key: progressPrefix + record.ID})
 		if !record.Kind.IsRemoval() {
 			transaction.DeleteRange(head.DeletedRange{Keys: getBatchLogKeys(record.ID)})
+			deleteRunningKeys(transaction, record.ID)
 		}
 	}
 	return err
 }
 
-// deleteObsoleteKeys deletes the keys with runningPrefix of the jobs that version 0.5 has stopped. It does not know those keys.
-func deleteObsoleteKeys(run *engine.Run) error {
-	entries, err := run.Source.GetRange(run.Context, read.Scan{Keys: keyrange.ForPrefix(runningPrefix), OmitsValues: true})
-	for _, entry := range entries {
-		record, err := readRecord(run, entry.Key[len(runningPrefix)+1:])
-		if err != nil {
-			return err
+// deleteObsoleteKeys deletes the keys with runningPrefix of some jobs that are not running, and reports whether there were any.
+// That includes the jobs that version 0.5 has finished, which does not know those keys.
+func deleteObsoleteKeys(run *engine.Run) (hasDeletion bool, _ error) {
+	for keys, deletedCount := keyrange.ForPrefix(runningPrefix), 0; ; {
+		entries, err := run.Source.GetRange(run.Context, read.Scan{Keys: keys, Limit: 1, OmitsValues: true})
+		if err != nil || len(entries) == 0 || deletedCount == txn.MaxDeletedRangeCount {
+			return deletedCount > 0, err
 		}
-		if record.State != StateRunning {
-			run.Transaction.AddAuxiliaryWrite(head.Write{Operation: head.OperationDelete, Key: entry.Key})
+		id, _, _ := strings.Cut(entries[0].Key[len(runningPrefix):], " ")
+		record, err := readRecord(run, id)
+		if err != nil {
+			return false, err
+		}
+		if keys.Start = keyrange.ForPrefix(getRunningKey(id, "")).End; record.State != StateRunning {
+			deleteRunningKeys(run.Transaction, id)
+			deletedCount++
 		}
 	}
-	return err
 }
 
 // readJob returns failure.ErrNotFound if no job has id.

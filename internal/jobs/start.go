@@ -119,7 +119,7 @@ func (r Request) createJob(ctx context.Context, e *engine.Engine) (job *Job, err
 		job = &Job{Record: r.newRecord(), Definition: Definition{Scope: r.Scope, Description: r.Description, Parameters: r.Parameters, SourceTimestamp: r.SourceTimestamp}, Engine: e}
 		run.Transaction.RequireCommitAfter(minCutoff)
 		if r.KeyFilter != nil {
-			run.Transaction.AddWrite(head.Write{Operation: head.OperationPut, Key: keyFilterPrefix + r.ID, Value: string(r.KeyFilter)})
+			run.Transaction.AddWrite(head.Write{Operation: head.OperationPut, Key: getRunningKey(r.ID, keyFilterTag), Value: string(r.KeyFilter)})
 		}
 		if err := job.writeStart(run, r.keepsJob); err != nil || firstBatch == nil {
 			return err

@@ -47,7 +47,7 @@ func (r streamReader) checkPosition(ctx context.Context, scan Scan) error {
 		return err
 	}
 	if hasValue && isOriginalEvent(&value) {
-		returns, err := r.findReturnMarkers(ctx, position, timestamp)
+		returns, err := r.findReturnMarkers(ctx, position, markerFilter{maxFirstTimestamp: timestamp})
 		if err == nil && returns.GapTimestamp > scan.AcknowledgedGapTimestamp {
 			err = newSkippedAppendsError(timestamp)
 		}
@@ -59,7 +59,11 @@ func (r streamReader) checkPosition(ctx context.Context, scan Scan) error {
 		}
 		scan.AcknowledgedGapTimestamp = 0
 	}
-	later, expiryTimestamp, err := r.findLaterGaps(ctx, position, timestamp, !hasValue)
+	filter := markerFilter{maxFirstTimestamp: timestamp}
+	if hasValue && value.Timestamp != timestamp {
+		filter = markerFilter{timestamp - 1, value.Timestamp} // A job writes a stream in order, so its own markers do not concern this event.
+	}
+	later, expiryTimestamp, err := r.findLaterGaps(ctx, position, filter, !hasValue)
 	// A put can hide the last gap of raw appends. An import that returns all of them writes the position too.
 	isHiddenByPut := hasValue && expiryTimestamp > value.Timestamp && strings.HasPrefix(prefix, keyrange.UserNamespace)
 	if err == nil && (later.GapTimestamp > scan.AcknowledgedGapTimestamp || isHiddenByPut) {
@@ -69,7 +73,7 @@ func (r streamReader) checkPosition(ctx context.Context, scan Scan) error {
 }
 
 func newSkippedAppendsError(timestamp uint64) error {
-	return fmt.Errorf("%w: appends after the position at timestamp %d have been removed, or a job has written earlier ones; list again without After", failure.ErrHistoryUnavailable, timestamp)
+	return fmt.Errorf("%w: appends after the position at timestamp %d have been removed, or a job has written earlier ones; list again without After, and page raw keys up to the present with Start", failure.ErrHistoryUnavailable, timestamp)
 }
 
 // precedesErasedRange reports whether an erasure has started between position and a later append. Versions up to 0.5 have left no marker there.
@@ -163,10 +167,20 @@ func (r streamReader) findVersion(ctx context.Context, keys keyrange.Range, posi
 	return earlier.HasVersionBelow(end), isImported, err
 }
 
+// markerFilter selects the return markers of events up to maxFirstTimestamp that were written after afterTimestamp.
+type markerFilter struct{ maxFirstTimestamp, afterTimestamp uint64 }
+
+var allMarkers = markerFilter{maxFirstTimestamp: head.MaxTimestamp}
+
+// selectsVersion is true for a version of any other key.
+func (f markerFilter) selectsVersion(version *tree.Entry) bool {
+	firstTimestamp, isReturnMarker := streams.ParseReturnMarkerKey(version.Key)
+	return !isReturnMarker || firstTimestamp <= f.maxFirstTimestamp && version.Timestamp > f.afterTimestamp
+}
+
 // findLaterGaps describes the gaps above position. expiryTimestamp is the latest commit of an expiry there, even if a value follows it.
-// It omits the return markers of events after maxFirstTimestamp.
 // If the event at position is deleted, the search continues to the next value, because an unfinished erasure may have deleted the events before that.
-func (r streamReader) findLaterGaps(ctx context.Context, position string, maxFirstTimestamp uint64, isDeleted bool) (later streams.Summary, expiryTimestamp uint64, err error) {
+func (r streamReader) findLaterGaps(ctx context.Context, position string, filter markerFilter, isDeleted bool) (later streams.Summary, expiryTimestamp uint64, err error) {
 	prefix, _, _ := head.ParseAppendKey(position)
 	expiredEnd, expectedCount := streams.GetFirstPosition(prefix, r.pin.view.GetExpiryBound()+1), 0
 	keys := keyrange.Range{Start: keyrange.ForKey(position).End, End: expiredEnd}
@@ -177,7 +191,7 @@ func (r streamReader) findLaterGaps(ctx context.Context, position string, maxFir
 		keys.End = streams.GetFirstPosition(prefix, head.MaxTimestamp)
 	}
 	err = r.visitVersions(ctx, keys, expectedCount, func(version tree.Entry) bool {
-		if firstTimestamp, _ := streams.ParseReturnMarkerKey(version.Key); streams.GetPosition(version.Key) > position && firstTimestamp <= maxFirstTimestamp && r.includesVersion(&version) {
+		if streams.GetPosition(version.Key) > position && filter.selectsVersion(&version) && r.includesVersion(&version) {
 			if later.AddVersion(version); streams.IsExpiry(&version) && !streams.IsMarkerKey(version.Key) {
 				expiryTimestamp = max(expiryTimestamp, version.Timestamp)
 			}
@@ -189,7 +203,7 @@ func (r streamReader) findLaterGaps(ctx context.Context, position string, maxFir
 }
 
 // findReturnMarkers is findLaterGaps for the return markers alone. They are deletions, so it reads no leaf of current events.
-func (r streamReader) findReturnMarkers(ctx context.Context, position string, maxFirstTimestamp uint64) (returns streams.Summary, _ error) {
+func (r streamReader) findReturnMarkers(ctx context.Context, position string, filter markerFilter) (returns streams.Summary, _ error) {
 	prefix, timestamp, _ := head.ParseAppendKey(position)
 	bound := r.pin.view.GetExpiryBound()
 	if timestamp > bound {
@@ -197,7 +211,7 @@ func (r streamReader) findReturnMarkers(ctx context.Context, position string, ma
 	}
 	keys := keyrange.Range{Start: keyrange.ForKey(position).End, End: streams.GetFirstPosition(prefix, bound+1)}
 	err := r.visitTrees(ctx, keys, false, 0, func(version tree.Entry) bool {
-		if firstTimestamp, isReturnMarker := streams.ParseReturnMarkerKey(version.Key); isReturnMarker && firstTimestamp <= maxFirstTimestamp && r.includesVersion(&version) {
+		if _, isReturnMarker := streams.ParseReturnMarkerKey(version.Key); isReturnMarker && filter.selectsVersion(&version) && r.includesVersion(&version) {
 			returns.AddVersion(version)
 		}
 		return true
@@ -258,11 +272,11 @@ func (a *gapAcknowledger) setGapTimestamp(ctx context.Context, event *tree.Entry
 	case isOriginalEvent(event):
 		if later = &a.original; prefix != later.prefix && timestamp <= a.pin.view.GetExpiryBound() {
 			later.prefix = prefix
-			later.Summary, err = a.findReturnMarkers(ctx, event.Key, head.MaxTimestamp)
+			later.Summary, err = a.findReturnMarkers(ctx, event.Key, allMarkers)
 		}
 	case prefix != later.prefix:
 		later.prefix = prefix
-		later.Summary, _, err = a.findLaterGaps(ctx, event.Key, head.MaxTimestamp, false)
+		later.Summary, _, err = a.findLaterGaps(ctx, event.Key, allMarkers, false)
 	}
 	if prefix == later.prefix && event.Key < later.Gap {
 		event.EndTimestamp = later.GapTimestamp

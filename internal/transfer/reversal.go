@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 
+	"github.com/nuvola-fleet/ledger/internal/base/background"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
 	"github.com/nuvola-fleet/ledger/internal/format/streams"
@@ -40,22 +41,46 @@ func (c *Cancellation) RevertMarkers(ctx context.Context) error {
 	reader := c.Job.Engine.GetReader()
 	reader.IgnoresFloors = true
 	for markers := range slices.Chunk(c.markers, maxMarkerCount) {
-		changes, writes := make([]jobs.Change, len(markers)), make([]head.Write, len(markers))
-		for index, marker := range markers {
-			changes[index], writes[index] = marker.GetChange(), head.Write{Operation: head.OperationDelete, Key: marker.Current.Key}
-			var earlier tree.Entry
-			if _, err := reader.ScanVersions(ctx, keyrange.ForKey(marker.Current.Key), marker.FirstTimestamp-1, func(version tree.Entry) bool { earlier = version; return true }); err != nil {
-				return err
-			}
-			if streams.IsExpiry(&earlier) {
-				writes[index].Operation = head.OperationExpire
+		writes, err := background.MapParallel(ctx, len(markers), func(ctx context.Context, index int) (head.Write, error) {
+			return c.getMarkerReversal(ctx, reader, markers[index])
+		})
+		if err != nil {
+			return err
+		}
+		var changes []jobs.Change
+		for index, write := range writes {
+			if write.Key != "" {
+				changes = append(changes, markers[index].GetChange())
 			}
 		}
+		writes = slices.DeleteFunc(writes, func(write head.Write) bool { return write.Key == "" })
 		if err := RevertKeys(ctx, c.Job, changes, writes); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// getMarkerReversal returns the zero value for a return marker whose events stay, as after their import by a later job.
+func (c *Cancellation) getMarkerReversal(ctx context.Context, reader read.Reader, marker jobs.Reversal) (head.Write, error) {
+	key, isNeeded := marker.Current.Key, false
+	if firstTimestamp, isReturnMarker := streams.ParseReturnMarkerKey(key); isReturnMarker {
+		scan := read.Scan{Keys: keyrange.Range{Start: streams.GetFirstPosition(streams.GetPrefix(key), firstTimestamp), End: key}, OmitsValues: true}
+		err := reader.ScanEntries(ctx, scan, read.Options{}, func(event tree.Entry) bool {
+			_, appendTimestamp, _ := head.ParseAppendKey(event.Key)
+			isNeeded = event.Timestamp > max(appendTimestamp, c.Job.Cutoff)
+			return !isNeeded
+		})
+		if err != nil || isNeeded {
+			return head.Write{}, err
+		}
+	}
+	var earlier tree.Entry
+	_, err := reader.ScanVersions(ctx, keyrange.ForKey(key), marker.FirstTimestamp-1, func(version tree.Entry) bool { earlier = version; return true })
+	if streams.IsExpiry(&earlier) {
+		return head.Write{Operation: head.OperationExpire, Key: key}, err
+	}
+	return head.Write{Operation: head.OperationDelete, Key: key}, err
 }
 
 // RevertKeys commits each of writes whose change has no later commit, in one batch of job. The keys have no index.

@@ -220,7 +220,7 @@ var removalMutations = []Mutation{
 		{"internal/read/position.go", `isAfterRead || isIntent ||`, `isAfterRead || isIntent || true ||`},
 	}},
 	{"position-passes-unfinished-erasure", removalTests, "TestUnfinishedErasureOfRangeSkipsNoAppend", []Edit{
-		{"internal/read/position.go", `timestamp, !hasValue)`, `timestamp, false)`},
+		{"internal/read/position.go", `filter, !hasValue)`, `filter, false)`},
 	}},
 	{"erasure-deletes-without-gap", removalTests, "TestUnfinishedErasureOfStreamSkipsNoEvent", []Edit{
 		{"internal/jobs/removal/batch.go", `IncludesRecords: b.isErasure`, `IncludesRecords: false`},
