@@ -20,9 +20,14 @@ func selectErasures(floors head.HistoryFloors) head.HistoryFloors {
 	return slices.DeleteFunc(slices.Clone(floors), func(floor head.HistoryFloor) bool { return floor.Removal <= head.RemovalTrimmed })
 }
 
+// selectErasedRanges is selectErasures without the drops and the cleanups of jobs.
+func selectErasedRanges(floors head.HistoryFloors) head.HistoryFloors {
+	return slices.DeleteFunc(slices.Clone(floors), func(floor head.HistoryFloor) bool { return floor.Removal < head.RemovalJoined })
+}
+
 // getMaxErasureTimestamp bounds the timestamps of the values that the erasures among floors have removed.
 func getMaxErasureTimestamp(floors head.HistoryFloors) (timestamp uint64) {
-	for _, floor := range selectErasures(floors) {
+	for _, floor := range selectErasedRanges(floors) {
 		timestamp = max(timestamp, floor.Timestamp)
 	}
 	return timestamp

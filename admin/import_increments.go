@@ -12,6 +12,7 @@ import (
 	"sync"
 
 	"github.com/nuvola-fleet/ledger"
+	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
 	"github.com/nuvola-fleet/ledger/internal/format/streams"
 	"github.com/nuvola-fleet/ledger/internal/format/tree"
@@ -51,7 +52,7 @@ var errIterationStopped = errors.New("the iteration was stopped")
 
 // checkIncrement reads an increment once, because its removals are at its end.
 func (c *exportChain) checkIncrement(ctx context.Context, name string, input section) (_ *increment, err error) {
-	next := &increment{section: input, name: name, replaced: map[keyrange.Pattern]keyrange.Set{}}
+	next := &increment{section: input, name: name}
 	next.bounds, err = input.readRecords(c.wallTime, true, requireExportOrder(func(tree.Entry) error { return ctx.Err() }))
 	if header := next.bounds.onlyHeader; err == nil && (header == nil || header.Since == 0) {
 		err = fmt.Errorf("%w: expected exactly one incremental export", ledger.ErrInvalidArgument)
@@ -59,12 +60,7 @@ func (c *exportChain) checkIncrement(ctx context.Context, name string, input sec
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", name, err)
 	}
-	for _, gap := range next.bounds.replaced {
-		next.replaced[gap.Pattern] = append(next.replaced[gap.Pattern], gap.Keys)
-	}
-	for pattern, ranges := range next.replaced {
-		next.replaced[pattern] = keyrange.NewSet(ranges...)
-	}
+	next.replaced = groupKeysByPattern(next.bounds.replaced)
 	c.erasedKeysMutex.Lock()
 	defer c.erasedKeysMutex.Unlock()
 	addErasedKeys(c.erasedKeys, next.bounds.erasedKeys)
@@ -271,6 +267,17 @@ func (i *increment) iterateRecords(wallTime uint64) iter.Seq2[tree.Entry, error]
 }
 
 func (i *increment) replacesKey(key string) bool { return containsKey(i.replaced, key) }
+
+func groupKeysByPattern(floors []head.HistoryFloor) map[keyrange.Pattern]keyrange.Set {
+	keysByPattern := map[keyrange.Pattern]keyrange.Set{}
+	for _, floor := range floors {
+		keysByPattern[floor.Pattern] = append(keysByPattern[floor.Pattern], floor.Keys)
+	}
+	for pattern, ranges := range keysByPattern {
+		keysByPattern[pattern] = keyrange.NewSet(ranges...)
+	}
+	return keysByPattern
+}
 
 func containsKey(keysByPattern map[keyrange.Pattern]keyrange.Set, key string) bool {
 	for pattern, keys := range keysByPattern {

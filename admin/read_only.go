@@ -70,6 +70,11 @@ func setReadOnly(ctx context.Context, db *ledger.DB, isReadOnly, isForced bool) 
 	}
 	e := engine.UnwrapHandle(db)
 	return e.RunUnboundedOperation(ctx, "set_read_only", func(ctx context.Context) error {
+		if !isReadOnly && !isForced {
+			if err := standby.RequireNoSuccessor(ctx, e, state.maxVersion); err != nil {
+				return err
+			}
+		}
 		partitions := e.GetReader().Partitions
 		view, err := partitions.LoadHead(ctx, head.ReadOnlySequenceKey, partitions.RequireFresh())
 		if err != nil {

@@ -1,11 +1,13 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
 	"slices"
 	"strings"
+	"sync"
 
 	"github.com/nuvola-fleet/ledger"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
@@ -23,37 +25,48 @@ type laterErasures struct {
 	// timestamp is that of the restored state.
 	timestamp uint64
 	// ended is nil if there are no such passes.
-	ended *erasureFilter
-	visit func(tree.Entry) error
-	// erasedRanges has the keys of the floors above timestamp.
-	erasedRanges map[keyrange.Pattern]keyrange.Set
+	ended      *erasureFilter
+	visit      func(tree.Entry) error
+	hasHistory bool
+	// erasedRanges has the keys of the erasures' floors above timestamp, and replaced those whose later versions may be incomplete.
+	erasedRanges, replaced map[keyrange.Pattern]keyrange.Set
+	// loggedKeys has the later entries of the erasure log. One does not say whether its erasure has kept the current value.
+	loggedKeys map[removal.KeyDigest]uint64
+
+	mutex sync.Mutex
+	// successors has the lowest timestamp above timestamp of a version of each of loggedKeys.
+	successors map[removal.KeyDigest]uint64
 }
 
 // loadLaterErasures returns a filter that passes the remaining versions to visit.
 func (j *restoreJob) loadLaterErasures(ctx context.Context, partIndex int, visit func(tree.Entry) error) (*laterErasures, error) {
-	l := &laterErasures{timestamp: j.getTimestamp(), visit: visit, erasedRanges: map[keyrange.Pattern]keyrange.Set{}}
+	l := &laterErasures{timestamp: j.getTimestamp(), visit: visit, hasHistory: j.plan.History, loggedKeys: j.laterErasedKeys, successors: map[removal.KeyDigest]uint64{}}
 	if j.laterPassCount == 0 {
 		return l, nil
 	}
-	chain, floors := &exportChain{erasedKeys: map[removal.KeyDigest]uint64{}}, make([]head.HistoryFloors, j.laterPassCount)
+	var all, replaced head.HistoryFloors
+	stubbedKeys := map[removal.KeyDigest]uint64{}
 	err := j.visitExports(ctx, partIndex, len(j.passes), j.laterPassCount, func(passIndex int, _ exportedPart, input section) error {
-		next, err := chain.checkIncrement(ctx, fmt.Sprint("pass ", passIndex), input)
-		if err == nil {
-			floors[passIndex-len(j.passes)] = selectErasures(slices.Concat(next.bounds.floors, next.bounds.replaced))
+		bounds, err := input.readRecords(0, true, func(version tree.Entry) error {
+			l.recordSuccessor(version)
+			return ctx.Err()
+		})
+		if err != nil {
+			return fmt.Errorf("pass %d: %w", passIndex, err)
 		}
-		return err
+		l.mutex.Lock()
+		defer l.mutex.Unlock()
+		all, replaced = append(all, selectErasedRanges(slices.Concat(bounds.floors, bounds.replaced))...), append(replaced, bounds.replaced...)
+		addErasedKeys(stubbedKeys, bounds.erasedKeys)
+		return nil
 	})
-	all := slices.Concat(floors...)
-	for index, floor := range all {
-		if all[index].Timestamp = min(floor.Timestamp, l.timestamp); floor.Timestamp > l.timestamp {
-			l.erasedRanges[floor.Pattern] = append(l.erasedRanges[floor.Pattern], floor.Keys)
-		}
-	}
-	for pattern, ranges := range l.erasedRanges {
-		l.erasedRanges[pattern] = keyrange.NewSet(ranges...)
+	l.replaced = groupKeysByPattern(replaced)
+	l.erasedRanges = groupKeysByPattern(slices.DeleteFunc(slices.Clone(all), func(floor head.HistoryFloor) bool { return floor.Timestamp <= l.timestamp }))
+	for index := range all {
+		all[index].Timestamp = min(all[index].Timestamp, l.timestamp)
 	}
 	l.ended = &erasureFilter{
-		erasedKeys: chain.erasedKeys, sharedErasedKeys: j.laterErasedKeys, last: &increment{},
+		erasedKeys: stubbedKeys, sharedErasedKeys: j.laterErasedKeys, last: &increment{},
 		addedFloors: map[head.HistoryFloor]bool{}, laterFloors: head.HistoryFloors{}.AddFloors(all...),
 		visit: func(version tree.Entry) error {
 			if version.Timestamp == 0 { // It stands for a removed key.
@@ -73,16 +86,38 @@ func (l *laterErasures) addVersion(next tree.Entry) error {
 	case l.ended == nil:
 		return l.visit(next)
 	}
-	if last := l.ended.pending; last.Key != next.Key && !last.IsTombstone() && isApplicationKey(last.Key) &&
-		(l.ended.getErasureTimestamp(last.Key) > l.timestamp || containsKey(l.erasedRanges, last.Key)) {
+	if last := l.ended.pending; last.Key != next.Key && !last.IsTombstone() && isApplicationKey(last.Key) && l.isCurrentValueErased(last.Key) {
 		return ErrStateErased
 	}
 	return l.ended.addVersion(next)
 }
 
-// isApplicationKey reports whether key is a raw key or a record. An index entry is erased only with its record.
+// recordSuccessor takes the versions of all passes. It is safe for concurrent use.
+func (l *laterErasures) recordSuccessor(version tree.Entry) {
+	if version.Timestamp <= l.timestamp || len(l.loggedKeys) == 0 {
+		return
+	}
+	if digest := removal.ComputeKeyDigest(version.Key); l.loggedKeys[digest] != 0 {
+		l.mutex.Lock()
+		defer l.mutex.Unlock()
+		l.successors[digest] = min(cmp.Or(l.successors[digest], version.Timestamp), version.Timestamp)
+	}
+}
+
+// isCurrentValueErased reports whether the value that key has in the restored state may have been erased.
+func (l *laterErasures) isCurrentValueErased(key string) bool {
+	digest := removal.ComputeKeyDigest(key)
+	if l.ended.erasedKeys[digest] > l.timestamp || containsKey(l.erasedRanges, key) {
+		return true
+	}
+	// Without history, an unlisted version may have ended the value earlier than the successor.
+	erasedAt, endedAt := l.loggedKeys[digest], l.successors[digest]
+	return erasedAt > l.timestamp && (containsKey(l.replaced, key) || endedAt != 0 && (endedAt <= erasedAt || !l.hasHistory))
+}
+
+// isApplicationKey reports whether key is a raw key, a record or the result of a call. An index entry is erased only with its record.
 func isApplicationKey(key string) bool {
-	return slices.ContainsFunc([]string{keyrange.UserNamespace, "tr", "tl", "tc", "tg"}, func(prefix string) bool { return strings.HasPrefix(key, prefix) })
+	return slices.ContainsFunc([]string{keyrange.UserNamespace, keyrange.IdempotencyNamespace, "tr", "tl", "tc", "tg"}, func(prefix string) bool { return strings.HasPrefix(key, prefix) })
 }
 
 // listFloors returns those that cover the removed versions. It follows the last version.

@@ -106,7 +106,10 @@ func (j *restoreJob) restorePart(ctx context.Context, partIndex int) (part resto
 	}
 	if err == nil {
 		filter := &asOfFilter{timestamp: j.getTimestamp(), visit: later.addVersion}
-		loadVersion := chain.selectLoadedVersions(filter.addVersion)
+		loadVersion := chain.selectLoadedVersions(func(version tree.Entry) error {
+			later.recordSuccessor(version)
+			return filter.addVersion(version)
+		})
 		bounds, err = chain.mergeIncrements(ctx, loadVersion)
 		err = cmp.Or(err, loadVersion(tree.Entry{}), later.addVersion(tree.Entry{}), filter.requireCompleteState(bounds.floors))
 	}

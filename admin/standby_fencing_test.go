@@ -11,6 +11,8 @@ import (
 
 	"github.com/nuvola-fleet/ledger"
 	"github.com/nuvola-fleet/ledger/admin"
+	"github.com/nuvola-fleet/ledger/internal/engine"
+	"github.com/nuvola-fleet/ledger/internal/format/codec"
 	"github.com/nuvola-fleet/ledger/objectstore"
 	"github.com/nuvola-fleet/ledger/objectstore/memstore"
 )
@@ -123,4 +125,22 @@ func TestForcedPromotionFencesWhatItReaches(t *testing.T) {
 			}
 		})
 	}
+}
+
+// Version 0.5 leaves a claim with the version of the fence, and nothing that says whether its promotion has finished.
+func TestRefusedReturnKeepsClaimOfEarlierRelease(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx, objects, store := t.Context(), memstore.NewStore(), memstore.NewStore()
+		primary := openDatabase(t, objects)
+		copyOnce(t, store, primary)
+		mustSucceed(t, admin.SetReadOnly(ctx, primary, true))
+		const firstFenceVersion, claimCount, nonce = 3, 1, 0
+		name := engine.UnwrapHandle(primary).GetReader().Partitions.Directory.Names.GetStandbyPrefix() + "successor"
+		claim := append(append([]byte{claimCount, firstFenceVersion}, "other-id"...), nonce)
+		mustSucceed(t, getError(objects.PutObject(ctx, name, codec.SealEnvelope(codec.KindStandby, claim), objectstore.NoETag)))
+		for range 2 {
+			requireError(t, "the return to the primary", admin.SetReadOnly(ctx, primary, false), admin.ErrReplacedByStandby)
+			requireRefusedPromotion(t, store, admin.PromoteOptions{Primary: primary})
+		}
+	})
 }

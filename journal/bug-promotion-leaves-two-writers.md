@@ -23,6 +23,9 @@ and fences each head that answers. A repetition does that for a primary that has
 
 A claim of version 0.5 counts as final until a later fence ends it, because its promotion may have finished.
 
+**Second fix.** A model-run test found that a refused `read-only off` had already taken a new sequence number, so the next `read-only on` ended such a claim.
+The refusal now comes first, and makes the claim final (`TestRefusedReturnKeepsClaimOfEarlierRelease`).
+
 **What remains.** Nothing can fence a primary that the promoter cannot reach. `read-only off` of version 0.5 ignores the claim, and so does its `--force`.
 
 **Tests.** `TestReachablePrimaryHasOneSuccessorWithForce`, `TestPausedPromotionAndReturnToPrimaryLeaveOneWriter` and `TestForcedPromotionFencesWhatItReaches`.

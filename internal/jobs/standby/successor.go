@@ -42,7 +42,7 @@ func (c claim) newOtherSuccessorError() error {
 	return fmt.Errorf("%w: it is database %x; use that one, or finish its promotion", ErrOtherSuccessor, c.id)
 }
 
-// updateClaim replaces the claim of primary with the result of decide, unless that returns an error.
+// updateClaim replaces the claim of primary with the result of decide, and returns its error.
 // The object is a list, in which a second element marks a revocable claim. Version 0.5 reads only the first.
 func updateClaim(ctx context.Context, primary *engine.Engine, ignoresDamage bool, decide func(stored claim) (claim, error)) (refusal error) {
 	partitions := primary.GetReader().Partitions
@@ -63,11 +63,10 @@ func updateClaim(ctx context.Context, primary *engine.Engine, ignoresDamage bool
 		if len(items) > 0 {
 			next = claim{items[0].fenceVersion, items[0].id, len(items) > 1}
 		}
-		switch next, refusal = decide(next); {
-		case refusal != nil:
-			return items
-		case next.isRevocable:
+		if next, refusal = decide(next); next.isRevocable {
 			return []claim{next, {}}
+		} else if next == (claim{}) {
+			return items
 		}
 		return []claim{next}
 	})
@@ -116,14 +115,29 @@ func ForceSuccession(ctx context.Context, primary *engine.Engine, id storeio.Dat
 	})
 }
 
-// RevokeSuccession must precede the fence with writableVersion that makes primary writable. No promotion that has begun under
-// an earlier fence can finish afterwards. fenceVersion is the highest version that a head has had before.
-// Unless isForced is set, it returns ErrReplaced if a standby may already accept writes.
+// refuseRelease makes a binding claim final, because one of version 0.5 would end with the next change of the fence.
+func (c claim) refuseRelease() (claim, error) {
+	return claim{fenceVersion: finalVersion, id: c.id}, fmt.Errorf("%w: database %x may accept writes, so this one stays read-only", ErrReplaced, c.id)
+}
+
+// RequireNoSuccessor returns ErrReplaced if a standby of primary may accept writes. It must precede
+// the choice of a new version for the fence. fenceVersion is the highest version that a head has.
+func RequireNoSuccessor(ctx context.Context, primary *engine.Engine, fenceVersion uint64) error {
+	return updateClaim(ctx, primary, false, func(stored claim) (claim, error) {
+		if stored.isBinding(fenceVersion) {
+			return stored.refuseRelease()
+		}
+		return stored, nil
+	})
+}
+
+// RevokeSuccession must precede the fence with writableVersion that makes primary writable. No promotion that has begun
+// under an earlier fence can finish afterwards. Unless isForced is set, it fails as RequireNoSuccessor does.
 func RevokeSuccession(ctx context.Context, primary *engine.Engine, fenceVersion, writableVersion uint64, isForced bool) error {
 	return updateClaim(ctx, primary, isForced, func(stored claim) (claim, error) {
 		switch isBinding := stored.isBinding(fenceVersion); {
 		case isBinding && !isForced:
-			return stored, fmt.Errorf("%w: database %x may accept writes, so this one stays read-only", ErrReplaced, stored.id)
+			return stored.refuseRelease()
 		case isBinding || stored.fenceVersion < writableVersion:
 			return claim{fenceVersion: writableVersion}, nil
 		}

@@ -18,7 +18,7 @@ var standbyMutations = []Mutation{
 		{"internal/jobs/standby/successor.go", `stored.fenceVersion < fenceVersion:`, `stored.fenceVersion < fenceVersion || stored.id != id:`},
 	}},
 	{"primary-is-released-beside-paused-promotion", "admin", "TestPausedPromotionAndReturnToPrimaryLeaveOneWriter", []Edit{
-		{"internal/jobs/standby/successor.go", `case isBinding && !isForced:`, `case false:`},
+		{"internal/jobs/standby/successor.go", `&& !c.isRevocable &&`, `&& false &&`},
 	}},
 	{"standby-publishes-history-with-gap", "admin", "TestStandbyShowsNoVersionBeforeMissingOne", []Edit{
 		{"internal/jobs/standby/purges.go", `if floor.Timestamp > checkpoint.Timestamp {`, `if floor.Timestamp < checkpoint.Timestamp {`},
