@@ -20,6 +20,8 @@ type FormatStatus struct {
 	LibraryVersion int `json:"library_version"`
 	// IsFinalizing means that a call of [FinalizeUpgrade] is running or was interrupted. No rollback is possible.
 	IsFinalizing bool `json:"is_finalizing,omitempty"`
+	// FinalizingVersion is the format of that call, which is below LibraryVersion if an earlier release has made it.
+	FinalizingVersion int `json:"finalizing_version,omitempty"`
 }
 
 // GetFormatStatus returns the storage format of the database.
@@ -27,16 +29,23 @@ func GetFormatStatus(ctx context.Context, db *ledger.DB) (FormatStatus, error) {
 	e := engine.UnwrapHandle(db)
 	format := e.GetResolver().Partitions.Directory.Format
 	err := e.RunOperation(ctx, "get_format_status", format.ReloadMarker)
-	stage := format.GetUpgrade().Stage
-	return FormatStatus{format.GetVersion(), codec.FormatVersion, stage > directory.StagePending && stage < directory.StageComplete}, err
+	status := FormatStatus{DatabaseVersion: format.GetVersion(), LibraryVersion: codec.FormatVersion}
+	if upgrade := format.GetUpgrade(); upgrade.Stage > directory.StagePending && upgrade.Stage < directory.StageComplete {
+		status.IsFinalizing, status.FinalizingVersion = true, upgrade.Target
+	}
+	return status, err
 }
 
 // FinalizeUpgrade converts the database to the storage format of this release, while its instances keep running. Instances
 // of earlier releases then fail with ledger.ErrNewerFormat, and none of their writes commits. It cannot be undone.
 //
 // It takes two PUTs per partition, and rewrites the tables with a dropped index. After an error, call it again. It does nothing if no upgrade is pending.
+// A standby follows the format of its primary, and gets ledger.ErrReadOnly.
 func FinalizeUpgrade(ctx context.Context, db *ledger.DB) error {
 	e := engine.UnwrapHandle(db)
+	if dir := e.GetResolver().Partitions.Directory; dir.Standby != nil && dir.Format.GetVersion() < codec.FormatVersion {
+		return fmt.Errorf("a standby is upgraded by its replicator, once its primary is finalized: %w", directory.ErrStandby)
+	}
 	return e.RunUnboundedOperation(ctx, "finalize_upgrade", func(ctx context.Context) error { return migration.FinalizeUpgrade(ctx, e) })
 }
 

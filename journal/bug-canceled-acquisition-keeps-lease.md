@@ -13,3 +13,5 @@
 **Tests.** `TestCanceledRunWithLeaseHoldsNoLease` and `TestRunWithLeaseDoesNotWaitForItsOwnLostAcquisition`, which took an hour of virtual time before.
 
 **Cost.** A canceled call can return up to 5 s later while the store is unavailable.
+
+**A fault of this fix.** `RunWithLease` returned the bare timeout of `ResolveToken` in a slow store, and did not retry. `TestDeletions` failed in 5 of 60 seeds. That timeout is now retryable.

@@ -16,6 +16,9 @@ A second check before the commit only narrows the window.
 **Fix.** `Clock.ReadReportedMicros` returns a reading only once a report covers that reading. Commits, conditional commits and both kinds of load take their timestamps from it.
 It also covers a closure that outlasts its first report.
 
+**A remainder.** An independent test then lost the records of a `LoadPlan` all the same. It read the clock before the store's first reply, so it knew of no lag. The test's store had the time without a request.
+`RegisterLoad` now reads its record first, and that store knows the time only after a reply.
+
 **Cost.** With correct clocks, no request and no further reading of a clock. Otherwise one GET and one PUT per five minutes, as before, now possibly while the attempt has intents.
 
 **Tests.** `TestClockStepDuringClosureExpiresNothingEarly` and `TestSlowClockOfLoadExpiresNothingEarly`.

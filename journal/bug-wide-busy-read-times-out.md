@@ -1,6 +1,6 @@
 # A read of hundreds of busy partitions times out
 
-**Fixed, except with credentials that cannot write.** A model-run review found this remainder of [the wide cut search](bug-wide-cut-search.md).
+**Fixed, except with credentials that cannot write, and for thousands of partitions.** A model-run review found this remainder of [the wide cut search](bug-wide-cut-search.md).
 
 **How it shows.** 20 writers commit continuously, each to two random partitions of 800, on a store with random latencies. A `GetRange` over all of them got `ErrRetryable` after 30 s in three of three runs.
 The reader and the writers shared three cores of a busy machine. Over 400 partitions it took 6 s, and over 200 it took 4 s.
@@ -22,3 +22,6 @@ the next round can confirm them, and I could not show that a read always keeps o
 
 **What is open.** Without write access a reader can store no barrier, so it needs two passes during which at most one head changes. `TestWideReadOfBusyPartitionsNeedsNoWriteAccess`
 is an expected failure with that timeout. It replaces `TestCutExaminesNoSampleOfAnotherHead`, which showed only a cause of the CPU time.
+
+With write access, two passes must fit into the second for which a barrier may delay a writer. `TestReadWhosePassesOutlastBarriersSucceeds` is an expected failure at 3,500 partitions.
+Releasing all barriers with one PUT of the timestamp oracle would leave one pass. That was not tried.

@@ -33,6 +33,9 @@ the barriers get their longest timeout at once. The check of an instant is uncha
 My first threshold was 128. The dense search took 2 to 8 CPU seconds at 100 partitions, so it is 64, the width of a strict listing.
 
 **Cost.** A wide read of busy partitions delays their writers for up to 1 s again. Two passes must fit into that second, at 256 requests at once, so
-a busy read of well over 2,000 partitions will get `ErrRetryable` where version 0.5 answered, possibly wrongly. That width was not measured.
+a busy read of about 2,000 partitions or more gets `ErrRetryable` where version 0.5 answered, possibly wrongly. [That stays open](bug-wide-busy-read-times-out.md).
 
-**Tests.** `TestWideAndNarrowReadsAgreeOnOrderOfCommits` and the case `range` of `TestWaitAfterWideReadEndsAtChange` fail without the fix. `TestWideReadBesideOneBusyPartitionNeedsNoWriteAccess` covers the anchors.
+**What an independent test found.** On real processes at a load average of 150, 1,200 partitions passed. At 2,000 the read timed out, and stored barriers every 2 s meanwhile, which cut the commits by up to 90%.
+Each sample still examined the samples of all heads, and the GETs of a round waited for that. Samples are now kept by head, and the pause between the tries of a sparse search grows fourfold.
+
+**Tests.** `TestWideAndNarrowReadsAgreeOnOrderOfCommits` and the case `range` of `TestWaitAfterWideReadEndsAtChange` fail without the fix. `TestWideReadBesideOneBusyPartitionNeedsNoWriteAccess` covers the anchors, and `TestWideReadDelaysWritersOnceByOneSecond` the writers.

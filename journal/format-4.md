@@ -15,6 +15,15 @@ A model-run test found that finalization was silent for 155 s and then failed, w
 The step now checks the head's format, and tries the usual route and a direct PUT for 2 s each in turn. Direct PUTs alone would starve an operator on a slow link beside a busy owner.
 It costs such a head 2 s and its combiner one lost race.
 
+## Found by an independent test
+
+| Fault | Fix |
+| --- | --- |
+| A standby accepted a finalization while its primary had format 3, so version 0.5 could not fail over | `FinalizeUpgrade` refuses a standby. Its replicator upgrades it |
+| After an interrupted finalization by version 0.5, `ledger upgrade` named format 4 | The status has the target of the stored upgrade |
+
+Not reproduced: if finalizations by both versions start at once, that of 0.6 can store its first stage just after 0.5 has reached the second. The active format then falls from 3 to 2 until 0.6 has rewritten the heads, and commits get `ErrFenced`.
+
 ## Fixtures
 
 Format 3 had no stored fixture, because the loop of `TestStoredFormatsAreReadable` had been changed to skip the current format. Its writer had also stopped working: a flush made its split fail.

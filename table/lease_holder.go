@@ -61,6 +61,9 @@ func (a *leaseAcquisition[K]) releaseLease(ctx context.Context) error {
 	if a.unknownToken != "" {
 		commit, _, err := a.db.ResolveToken(ctx, a.unknownToken)
 		if unknown, isUnknown := errors.AsType[*ledger.UnknownOutcomeError](err); isUnknown {
+			if errors.Is(unknown.Err, context.DeadlineExceeded) {
+				return fmt.Errorf("%w: %w", ledger.ErrRetryable, unknown.Err)
+			}
 			return unknown.Err
 		}
 		a.unknownToken, a.lease.Token = "", commit.Timestamp // If the token cannot be resolved, the lease expires.

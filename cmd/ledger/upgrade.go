@@ -55,6 +55,9 @@ If the command is interrupted, run it again.`,
 
 func describeUpgrade(status admin.FormatStatus) string {
 	switch {
+	case status.IsFinalizing && status.FinalizingVersion < status.LibraryVersion:
+		return fmt.Sprintf(`An earlier version has begun the upgrade to format %d. Resume it with that version, because "ledger upgrade --finalize" of this one continues to format %d`,
+			status.FinalizingVersion, status.LibraryVersion)
 	case status.IsFinalizing:
 		return fmt.Sprintf(`The upgrade to format %d has begun. Unless it is running, resume it with "ledger upgrade --finalize"`, status.LibraryVersion)
 	case status.DatabaseVersion != status.LibraryVersion:

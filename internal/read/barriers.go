@@ -175,6 +175,10 @@ func (b *barriers) startStoring(ctx context.Context, ranges []keyrange.Range) {
 	if b.storedCount++; b.storedCount == 1 {
 		r.Telemetry.CountEvent(telemetry.RetrySnapshot)
 	}
+	var extraPause time.Duration
+	if b.hasMaxTimeout { // A further try has no longer timeout, and stops the writers of many heads again.
+		extraPause = 2 * timeout * time.Duration(1<<min(2*(b.storedCount-1), 8)-1)
+	}
 	ctx, release := context.WithCancel(ctx)
 	task := &storedBarriers{placed: make(chan struct{}), due: make(chan struct{}), release: release}
 	b.stored = task
@@ -196,6 +200,7 @@ func (b *barriers) startStoring(ctx context.Context, ranges []keyrange.Range) {
 		if !errors.Is(task.err, objectstore.ErrRejected) {
 			r.startRemoving(parts)
 		}
+		_ = background.SleepFor(ctx, extraPause)
 	})
 }
 

@@ -3,7 +3,6 @@ package read
 import (
 	"context"
 	"errors"
-	"maps"
 	"slices"
 	"sort"
 	"sync"
@@ -41,16 +40,19 @@ type evidence struct {
 	nodes       tree.Source
 	getSequence func() uint64
 
-	samples []sample
-	// isShared means that a cut has the slice of samples.
-	isShared bool
+	// samples has those of each head, oldest first, and headIndexes its index there by start key.
+	samples     [][]sample
+	headIndexes map[string]int
+	sampleCount int
+	// allSamples is the result of listSamples, or nil.
+	allSamples []sample
 	// commits[i] was known to have committed at knownAt[i], which is ascending.
 	commits []tree.TransactionID
 	knownAt []uint64
 	// states has the attempts that are final.
 	states map[tree.TransactionID]head.State
 	// intents caches selectIntents, which every candidate repeats.
-	intents map[partition.Segment][]*head.Intent
+	intents map[*partition.View]map[keyrange.Range][]*head.Intent
 	// candidates has the instants that have not been refuted.
 	candidates []candidate
 	// failedKeys are the keys in one head for which the last candidate has failed.
@@ -64,10 +66,10 @@ type evidence struct {
 // minWideSampleCount is the count of samples from which a check of all ranges is too slow for each candidate and reply.
 const minWideSampleCount = 256
 
-func (e *evidence) isWide() bool { return len(e.samples) >= minWideSampleCount }
+func (e *evidence) isWide() bool { return e.sampleCount >= minWideSampleCount }
 
 func newEvidence(nodes tree.Source, getSequence func() uint64) evidence {
-	return evidence{nodes: nodes, getSequence: getSequence, states: map[tree.TransactionID]head.State{}, intents: map[partition.Segment][]*head.Intent{}}
+	return evidence{nodes: nodes, getSequence: getSequence, headIndexes: map[string]int{}, states: map[tree.TransactionID]head.State{}, intents: map[*partition.View]map[keyrange.Range][]*head.Intent{}}
 }
 
 // addStatus records a status that was known at sequence, which must not decrease from call to call.
@@ -85,38 +87,47 @@ func (e *evidence) isFinal(id tree.TransactionID) bool { return e.states[id] != 
 // addSample records added at sequence. Unless e is sparse, it proposes two instants: one at which that revision was current, and sequence.
 func (e *evidence) addSample(added sample, sequence uint64) {
 	view := added.view
-	sentAt, receivedAt, oldestIndex, count, isKnown := view.Sequence, added.receivedAt, 0, 0, false
-	for index, other := range slices.Backward(e.samples) {
-		if other.view.Keys.Start == view.Keys.Start {
-			oldestIndex, count = index, count+1
-		}
-		if isSameRevision(other.view, view) {
+	sentAt, receivedAt, isKnown := view.Sequence, added.receivedAt, false
+	headIndex, hasSamples := e.headIndexes[view.Keys.Start]
+	if !hasSamples {
+		headIndex, e.samples = len(e.samples), append(e.samples, nil)
+		e.headIndexes[view.Keys.Start] = headIndex
+	}
+	earlier := e.samples[headIndex]
+	for _, other := range earlier {
+		if other.view.Revision == view.Revision {
 			sentAt, receivedAt, isKnown = max(sentAt, other.view.Sequence), min(receivedAt, other.receivedAt), true
 		}
 	}
-	if count >= maxSampleCount || e.isSparse && count >= maxSparseSampleCount {
-		e.removeSample(oldestIndex)
+	if len(earlier) >= maxSampleCount || e.isSparse && len(earlier) >= maxSparseSampleCount {
+		delete(e.intents, earlier[0].view)
+		earlier, e.sampleCount = slices.Delete(earlier, 0, 1), e.sampleCount-1
 	}
 	for index := range view.Statuses {
 		e.addStatus(&view.Statuses[index], sequence)
 	}
-	e.samples = append(e.samples, added)
+	e.samples[headIndex], e.sampleCount, e.allSamples = append(earlier, added), e.sampleCount+1, nil
 	switch anchor := (candidate{view, min(sentAt, receivedAt), receivedAt}); {
 	case !e.isSparse:
 		e.addCandidate(anchor)
 		e.addCandidate(candidate{nil, sequence, sequence})
-	case count > 0 && !isKnown && e.anchorCount < maxSparseAnchorCount:
+	case hasSamples && !isKnown && e.anchorCount < maxSparseAnchorCount:
 		e.anchorCount++
 		e.addCandidate(anchor)
 	}
 }
 
-func (e *evidence) removeSample(index int) {
-	maps.DeleteFunc(e.intents, func(segment partition.Segment, _ []*head.Intent) bool { return segment.View == e.samples[index].view })
-	if e.isShared {
-		e.samples, e.isShared = slices.Clone(e.samples), false
+// listSamples returns a slice that later samples do not change.
+func (e *evidence) listSamples() []sample {
+	if e.allSamples == nil {
+		e.allSamples = slices.Concat(e.samples...)
 	}
-	e.samples = slices.Delete(e.samples, index, index+1)
+	return e.allSamples
+}
+
+func (e *evidence) hasSample(view *partition.View) bool {
+	headIndex, hasSamples := e.headIndexes[view.Keys.Start]
+	return hasSamples && slices.ContainsFunc(e.samples[headIndex], func(known sample) bool { return known.view == view })
 }
 
 // proposeInstant precedes the requests for a further sample of every head.
@@ -137,7 +148,7 @@ func (e *evidence) addCandidate(added candidate) {
 // addPredecessors completes c with what precedes instant.
 func (e *evidence) addPredecessors(c *cut, instant candidate) {
 	c.committed = slices.Clip(e.commits[:sort.Search(len(e.knownAt), func(index int) bool { return e.knownAt[index] > instant.lower })])
-	for _, known := range e.samples {
+	for _, known := range e.listSamples() {
 		isAnchor := instant.anchor != nil && isSameRevision(known.view, instant.anchor)
 		if isAnchor || known.receivedAt <= instant.lower {
 			c.earlier = append(c.earlier, known.view)
@@ -153,10 +164,10 @@ func (e *evidence) addPredecessors(c *cut, instant candidate) {
 // listLatestViews returns the samples that have the highest revision of their head.
 func (e *evidence) listLatestViews() (views []*partition.View) {
 	revisions := map[string]uint64{}
-	for _, known := range e.samples {
+	for _, known := range e.listSamples() {
 		revisions[known.view.Keys.Start] = max(revisions[known.view.Keys.Start], known.view.Revision)
 	}
-	for _, known := range e.samples {
+	for _, known := range e.listSamples() {
 		if known.view.Revision == revisions[known.view.Keys.Start] {
 			views = append(views, known.view)
 		}
@@ -190,8 +201,7 @@ func (e *evidence) selectCut(ctx context.Context, ranges keyrange.Set, minSequen
 
 // checkCandidate is checkCut for the ranges, before any session has read them.
 func (e *evidence) checkCandidate(ctx context.Context, instant candidate, ranges keyrange.Set) (*cut, error) {
-	c := &cut{anchor: instant.anchor, sequence: instant.upper, samples: e.samples}
-	e.isShared = true
+	c := &cut{anchor: instant.anchor, sequence: instant.upper, samples: e.listSamples()}
 	segments, found := c.findSegments(ranges)
 	if !found {
 		if count := len(segments); count > 0 {
@@ -224,10 +234,12 @@ func (e *evidence) checkCandidate(ctx context.Context, instant candidate, ranges
 }
 
 func (e *evidence) selectIntents(segment partition.Segment) []*head.Intent {
-	intents, found := e.intents[segment]
+	intents, found := e.intents[segment.View][segment.Keys]
 	if !found {
-		intents = selectIntents(segment.View, segment.Keys)
-		e.intents[segment] = intents
+		if intents = selectIntents(segment.View, segment.Keys); e.intents[segment.View] == nil {
+			e.intents[segment.View] = map[keyrange.Range][]*head.Intent{}
+		}
+		e.intents[segment.View][segment.Keys] = intents
 	}
 	return intents
 }

@@ -79,7 +79,7 @@ func (r Reader) newCutSearch(ctx context.Context, first *Session, options Option
 func (q *cutSearch) addSession(ctx context.Context, s *Session) {
 	sequence := q.reader.Partitions.GetSequence()
 	for _, p := range s.pins {
-		q.ranges, q.extents = append(q.ranges, p.reads...), slices.Concat(q.extents, p.reads, p.scans)
+		q.ranges, q.extents = append(q.ranges, p.reads...), append(append(q.extents, p.reads...), p.scans...)
 		for _, known := range append(p.statusObjects, sample{p.view, p.loadedAt}) {
 			q.addSample(known, sequence)
 		}
@@ -106,10 +106,6 @@ func (q *cutSearch) addCachedHeads(ctx context.Context, s *Session) {
 			}
 		}
 	}
-}
-
-func (q *cutSearch) hasSample(view *partition.View) bool {
-	return slices.ContainsFunc(q.samples, func(known sample) bool { return known.view == view })
 }
 
 // receiveSample is addSample with the final statuses that the instance knows for the intents of received.

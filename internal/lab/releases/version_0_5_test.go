@@ -81,6 +81,7 @@ func TestStandbyCatchesUpAndIsPromoted(t *testing.T) {
 			store, primary := f.createStore(f.Standby), f.openDatabase(f.createStore(f.Database))
 			standby := f.openDatabase(store)
 			f.requireTenant(standby, 3)
+			requireEqual(f, "the standby refuses a finalization", errors.Is(admin.FinalizeUpgrade(f.Context(), standby), ledger.ErrReadOnly), true)
 			if finalizesPrimary {
 				f.finalizeUpgrade(primary)
 			}

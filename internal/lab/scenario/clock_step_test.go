@@ -1,8 +1,10 @@
 package scenario_test
 
 import (
+	"context"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -11,6 +13,7 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/base/config"
 	"github.com/nuvola-fleet/ledger/internal/lab/jobtest"
 	"github.com/nuvola-fleet/ledger/internal/lab/scenario"
+	"github.com/nuvola-fleet/ledger/objectstore"
 	"github.com/nuvola-fleet/ledger/objectstore/memstore"
 )
 
@@ -41,15 +44,31 @@ func TestClockStepDuringClosureExpiresNothingEarly(t *testing.T) {
 	})
 }
 
+// repliedTimeStore knows the time only after a reply, as the adapters do.
+type repliedTimeStore struct {
+	objectstore.Store
+	hasReplied atomic.Bool
+}
+
+func (s *repliedTimeStore) GetObject(ctx context.Context, name string, eTag objectstore.ETag) (objectstore.Object, error) {
+	defer s.hasReplied.Store(true)
+	return s.Store.GetObject(ctx, name, eTag)
+}
+
+func (s *repliedTimeStore) GetTimeBounds() (bounds objectstore.TimeBounds, isKnown bool) {
+	bounds, _ = timeReportingStore{}.GetTimeBounds()
+	return bounds, s.hasReplied.Load()
+}
+
 func TestSlowClockOfLoadExpiresNothingEarly(t *testing.T) {
 	const lag = 2 * time.Hour
 	slowClock := []ledger.Option{func(settings *config.Config) { settings.GetWallTime = func() time.Time { return time.Now().Add(-lag) } }}
-	for name, load := range map[string]func(*testing.T, timeReportingStore){
-		"import": func(t *testing.T, store timeReportingStore) {
+	for name, load := range map[string]func(*testing.T, *repliedTimeStore){
+		"import": func(t *testing.T, store *repliedTimeStore) {
 			options := admin.ImportOptions{JobID: jobtest.NewID(), DatabaseOptions: slowClock}
 			requireNoError(t, getError(admin.ImportRecords(t.Context(), store, strings.NewReader(`{"key":"a","value":"1"}`), options)))
 		},
-		"plan": func(t *testing.T, store timeReportingStore) {
+		"plan": func(t *testing.T, store *repliedTimeStore) {
 			plan, err := admin.NewLoadPlan(nil, 0)
 			requireNoError(t, err)
 			for index := range plan.GetPartitionCount() {
@@ -65,7 +84,7 @@ func TestSlowClockOfLoadExpiresNothingEarly(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			runScenario(t, nil, func(c *cluster) {
 				store, startedAt := memstore.NewStore(), time.Now()
-				load(c.t, timeReportingStore{store})
+				load(c.t, &repliedTimeStore{Store: store})
 				newCluster(c.t, store).requireExpiryAtMaxAge(startedAt, 20*time.Minute)
 			})
 		})

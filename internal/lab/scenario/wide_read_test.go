@@ -3,6 +3,7 @@ package scenario_test
 import (
 	"context"
 	"errors"
+	"slices"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -83,22 +84,37 @@ func TestWaitAfterWideReadEndsAtChange(t *testing.T) {
 }
 
 // startCyclingWriters keeps committing to the first headCount partitions.
-func (c *cluster) startCyclingWriters(writerCount, headCount int) (stopWriters func()) {
+func (c *cluster) startCyclingWriters(writerCount, headCount int) (stopWriters func() (maxLatency time.Duration)) {
 	running, cancel := context.WithCancel(c.t.Context())
 	var writers sync.WaitGroup
+	maxLatencies := make([]time.Duration, writerCount)
 	for writerIndex, writer := range c.openInstances(writerCount) {
 		writers.Go(func() {
 			time.Sleep(scenario.RoundTrip / 2 * time.Duration(writerIndex))
 			for index := writerIndex; running.Err() == nil; index += writerCount {
+				startedAt := time.Now()
 				writer.commitValues(formatOrgKey(index%headCount) + "=1")
+				maxLatencies[writerIndex] = max(maxLatencies[writerIndex], time.Since(startedAt))
 			}
 		})
 	}
 	time.Sleep(2 * time.Second) // Their first commits also check the store.
-	return func() {
+	return func() time.Duration {
 		cancel()
 		writers.Wait()
+		return slices.Max(maxLatencies)
 	}
+}
+
+// A commit without the read takes up to 400 ms.
+func TestWideReadDelaysWritersOnceByOneSecond(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newLoadedCluster(t, widePartitionCount)
+		stopWriters, reader := c.startCyclingWriters(10, widePartitionCount), c.openInstance()
+		requireNoError(t, reader.RunReadTransaction(t.Context(), func(tx *ledger.ReadTx) error { return getError(tx.GetRange(ledger.Query{})) }))
+		requireAtMost(t, "milliseconds of the slowest commit", int(stopWriters().Milliseconds()), 1400)
+		requireAtMost(t, "barrier PUTs and their removals", len(reader.GetRequests(matchPut)), 2*widePartitionCount+50)
+	})
 }
 
 func (c *cluster) readWithoutWriteAccess() error {
@@ -125,5 +141,24 @@ func TestWideReadOfBusyPartitionsNeedsNoWriteAccess(t *testing.T) {
 		} else {
 			requireNoError(t, err)
 		}
+	})
+}
+
+// The late replies make each pass as long as one over thousands of partitions. A barrier may delay a writer for less.
+func TestReadWhosePassesOutlastBarriersSucceeds(t *testing.T) {
+	const partitionCount, maxBarrierTryCount = 1500, 3
+	bug := knownbug.ExpectFailure(t, "wide-busy-read-times-out")
+	synctest.Test(t, func(t *testing.T) {
+		c := newLoadedCluster(t, partitionCount)
+		defer c.startCyclingWriters(10, partitionCount)()
+		reader := c.openInstance()
+		reader.DelayReplies(func(scenario.Request) bool { return true }, 4*scenario.RoundTrip)
+		err := reader.RunReadTransaction(t.Context(), func(tx *ledger.ReadTx) error { return getError(tx.GetRange(ledger.Query{})) })
+		if errors.Is(err, ledger.ErrRetryable) {
+			bug.Errorf("the read has failed: %v", err)
+		} else {
+			requireNoError(t, err)
+		}
+		requireAtMost(t, "barriers", len(reader.GetRequests(matchPut))/2, maxBarrierTryCount*partitionCount+100)
 	})
 }

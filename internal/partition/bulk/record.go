@@ -3,6 +3,7 @@ package bulk
 import (
 	"context"
 	"encoding/hex"
+	"errors"
 
 	"github.com/nuvola-fleet/ledger/internal/format/codec"
 	"github.com/nuvola-fleet/ledger/internal/partition/directory"
@@ -67,6 +68,7 @@ func CreateRecord(ctx context.Context, client *storeio.Client, name string, job 
 }
 
 // createAtPresent stores r with the present as its LoadTime, which becomes the timestamp of the records that have none.
+// It must follow a reply of the store, without which the client does not know the store's time.
 func (r Record) createAtPresent(ctx context.Context, client *storeio.Client) (err error) {
 	if r.LoadTime, err = client.ReadReportedMicros(ctx, storeio.NewNames(r.DatabaseID)); err != nil {
 		return err
@@ -111,10 +113,12 @@ func RegisterAbandonedLoad(ctx context.Context, client *storeio.Client, id store
 // RegisterLoad stores the record of a load whose caller has chosen id. Every call for id returns the wall time of the first.
 func RegisterLoad(ctx context.Context, client *storeio.Client, id storeio.DatabaseID) (loadTime uint64, err error) {
 	name := getRegisteredName(id)
-	if err := (Record{Name: name, DatabaseID: id}).createAtPresent(ctx, client); err != nil {
-		return 0, err
-	}
 	record, err := ReadRecord(ctx, client, name)
+	if errors.Is(err, objectstore.ErrNotFound) {
+		if err = (Record{Name: name, DatabaseID: id}).createAtPresent(ctx, client); err == nil {
+			record, err = ReadRecord(ctx, client, name)
+		}
+	}
 	return record.LoadTime, err
 }
 

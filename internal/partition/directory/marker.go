@@ -2,6 +2,7 @@ package directory
 
 import (
 	"cmp"
+
 	"github.com/nuvola-fleet/ledger/internal/format/codec"
 )
 

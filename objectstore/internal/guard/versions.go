@@ -13,6 +13,9 @@ import (
 	"github.com/nuvola-fleet/ledger/objectstore"
 )
 
+// pageTimeout bounds the request for one page of versions.
+const pageTimeout = time.Minute
+
 // VersionPage is one page of the listing of a store's object versions.
 type VersionPage struct {
 	HasVersions bool
@@ -49,27 +52,50 @@ func (d *VersionDetector) IsVersioned() bool { return d.isVersioned.Load() }
 // Concurrent calls share a listing, and a call that follows a timeout continues it. A refused listing
 // gives ErrVersionedBucket, because it does not show that there is no version.
 func (d *VersionDetector) ScanVersions(ctx context.Context, minStartTime time.Time) error {
-	if err := d.lock.Acquire(ctx, 1); err != nil {
-		return err
-	}
-	defer d.lock.Release(1)
-	for !d.IsVersioned() && (d.verifiedAt.IsZero() || d.verifiedAt.Before(minStartTime)) {
-		if d.token == "" {
-			d.startedAt = time.Now()
-		}
-		page, err := d.listPage(ctx, d.token)
-		if errors.Is(err, objectstore.ErrRejected) {
-			d.token = "" // The server may have refused that token.
-			return fmt.Errorf("the database no longer has the erased values, but cannot check whether %w: %w", failure.ErrVersionedBucket, err)
-		}
-		if err != nil {
+	for {
+		if err := d.lock.Acquire(ctx, 1); err != nil {
 			return err
 		}
-		if d.token = page.NextToken; page.HasVersions {
-			d.RecordVersion()
-		} else if d.token == "" {
-			d.verifiedAt = d.startedAt
+		if d.IsVersioned() || !d.verifiedAt.IsZero() && !d.verifiedAt.Before(minStartTime) {
+			d.lock.Release(1)
+			return nil
 		}
+		// A page outlives its caller, whose wait for the lock may have left too little time for any page.
+		result := make(chan error, 1)
+		go func() {
+			defer d.lock.Release(1)
+			pageContext, cancel := context.WithTimeout(context.WithoutCancel(ctx), pageTimeout)
+			defer cancel()
+			result <- d.scanPage(pageContext)
+		}()
+		select {
+		case err := <-result:
+			if err != nil {
+				return err
+			}
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+}
+
+// scanPage needs the lock.
+func (d *VersionDetector) scanPage(ctx context.Context) error {
+	if d.token == "" {
+		d.startedAt = time.Now()
+	}
+	page, err := d.listPage(ctx, d.token)
+	if errors.Is(err, objectstore.ErrRejected) {
+		d.token = "" // The server may have refused that token.
+		return fmt.Errorf("the database no longer has the erased values, but cannot check whether %w: %w", failure.ErrVersionedBucket, err)
+	}
+	if err != nil {
+		return err
+	}
+	if d.token = page.NextToken; page.HasVersions {
+		d.RecordVersion()
+	} else if d.token == "" {
+		d.verifiedAt = d.startedAt
 	}
 	return nil
 }

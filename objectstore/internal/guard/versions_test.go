@@ -62,3 +62,19 @@ func TestLaterScansShareOneNewListing(t *testing.T) {
 		}
 	})
 }
+
+// No caller has the time for a whole page, as after a long wait for the lock.
+func TestScanProgressesThroughCallsThatAreShorterThanPage(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var listedCount int
+		detector, endedAt, err := newDetector(&listedCount), time.Now(), context.DeadlineExceeded
+		for attemptCount := 0; attemptCount < 4*pageCount && errors.Is(err, context.DeadlineExceeded); attemptCount++ {
+			ctx, cancel := context.WithTimeout(t.Context(), 300*time.Millisecond)
+			err = detector.ScanVersions(ctx, endedAt)
+			cancel()
+		}
+		if err != nil {
+			t.Errorf("err=%v, expected nil", err)
+		}
+	})
+}

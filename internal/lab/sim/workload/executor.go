@@ -64,7 +64,7 @@ func ExecuteRequest(ctx context.Context, store objectstore.Store, db *ledger.DB,
 		describeUniquenessError(&response, uniqueness)
 	case e.isExpectedSchemaError(err):
 		response.Status = checker.StatusSchemaError
-	case errors.Is(err, ledger.ErrHistoryUnavailable) && request.Continuation != "" && len(request.Steps) > 0 && request.Steps[0].Query.Index.IsOnline():
+	case e.isLostIndexHistory(err):
 		response.Status = checker.StatusHistoryUnavailable
 	case errors.Is(err, ledger.ErrIdempotencyKeyReused):
 		response.Status = checker.StatusKeyReused

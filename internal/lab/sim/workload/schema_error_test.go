@@ -14,7 +14,7 @@ func TestOnlyCursorOfOnlineIndexMayLoseItsHistory(t *testing.T) {
 		isExpected   bool
 	}{{checker.Query{Index: checker.IndexOnlineGroup}, "cursor", true}, {checker.Query{Index: checker.IndexOnlineGroup}, "", false}, {checker.Query{}, "cursor", false}} {
 		e := &execution{request: &checker.Request{Kind: checker.KindListPage, Continuation: test.continuation, Steps: []checker.Step{{Query: test.query}}}}
-		if isExpected := e.isExpectedSchemaError(ledger.ErrHistoryUnavailable); isExpected != test.isExpected {
+		if isExpected := e.isLostIndexHistory(ledger.ErrHistoryUnavailable); isExpected != test.isExpected {
 			t.Errorf("test=%+v: isExpected=%t", test, isExpected)
 		}
 	}

@@ -158,6 +158,11 @@ func (e *execution) isExpectedSchemaError(err error) bool {
 		e.request.HasOldSchema && errors.Is(err, table.ErrSchemaMismatch)
 }
 
+// isLostIndexHistory reports whether a drop may explain err. The checker requires one.
+func (e *execution) isLostIndexHistory(err error) bool {
+	return errors.Is(err, ledger.ErrHistoryUnavailable) && e.request.Continuation != "" && len(e.request.Steps) > 0 && e.request.Steps[0].Query.Index.IsOnline()
+}
+
 // describeUniquenessError fills the response for a duplicate key or index value.
 func describeUniquenessError(response *checker.Response, err *table.UniquenessError) {
 	response.Status, response.ConditionKey = checker.StatusConditionFailed, fmt.Sprint(err.Value[0])
