@@ -217,6 +217,9 @@ func (c *committer) writeRecords(batch *jobs.Batch, job *jobs.Job, records []tre
 	if check.holders, err = jobs.ReadHolders(batch.Run, job.ID, keys); err != nil {
 		return err
 	}
+	if check.pendingKeys, err = batch.ReadPendingKeys(keys); err != nil {
+		return err
+	}
 	records, keptCount, err := check.selectWrites(records)
 	if err != nil {
 		return err

@@ -7,6 +7,7 @@ import (
 
 	"github.com/nuvola-fleet/ledger"
 	"github.com/nuvola-fleet/ledger/internal/engine"
+	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
 	"github.com/nuvola-fleet/ledger/internal/format/tree"
 	"github.com/nuvola-fleet/ledger/internal/jobs"
 	"github.com/nuvola-fleet/ledger/internal/jobs/recordremoval"
@@ -21,10 +22,13 @@ type keyCheck struct {
 	holders map[string][]string
 	// predecessors has the holders whose keys the import has taken over.
 	predecessors []string
+	// pendingKeys is the result of jobs.Batch.ReadPendingKeys.
+	pendingKeys keyrange.Set
 }
 
 // selectWrites returns the records to write. keptCount counts those that it omits in favor of a later commit.
-// It also omits a record whose value another writer has stored, so that the value stays that writer's.
+// It also omits a record whose value another writer has stored, so that the value stays that writer's, unless
+// another job could still revert or replace that value.
 func (c keyCheck) selectWrites(records []tree.Entry) (writes []tree.Entry, keptCount int64, _ error) {
 	for index, record := range records {
 		state, holders := &c.states[index], c.holders[record.Key]
@@ -40,7 +44,7 @@ func (c keyCheck) selectWrites(records []tree.Entry) (writes []tree.Entry, keptC
 		case hasValue && txn.IsRecordKey(record.Key) && (txn.IsFailureValue(record.Value) || txn.OutranksRecord(&record, stored)): // omitOutrankedFailures decides about a final refusal.
 		case hasValue && !isEqual && !c.overwrites:
 			return nil, 0, fmt.Errorf("the import would change a value in namespace %s: %w", namespace, conflict)
-		case isEqual && (!state.IsWritable() || hasValue && !c.overwrites && len(holders) == 0): // The cancellation of a holder would revert its equal value.
+		case isEqual && (!state.IsWritable() || hasValue && !c.overwrites && len(holders) == 0 && !c.pendingKeys.ContainsKey(record.Key)):
 			continue
 		case state.HasLaterCommit:
 			keptCount++

@@ -181,3 +181,17 @@ func TestCancellationKeepsGapOfCompletedImport(t *testing.T) {
 		requireError(t, "a listing across the gap", getError(db.GetRange(ctx, ledger.Query{Prefix: "log/", After: position})), ledger.ErrHistoryUnavailable)
 	})
 }
+
+func TestResumedImportKeepsEqualValuesOfCompletedImport(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		store, input, options := memstore.NewStore(), formatLines(4100, "wrong"), admin.ImportOptions{JobID: "first", Overwrite: true}
+		db := openDatabase(t, store)
+		mustPutValue(t, db, "04099", []byte("right"))
+		interruptImport(t, store, options, input)
+		mustSucceed(t, importFiles(t.Context(), store, admin.ImportOptions{JobID: "second"}, `{"key":"04099","value":"right"}`))
+		requireError(t, "the repetition", importFiles(t.Context(), store, options, input), ledger.ErrConcurrentWrite)
+		if value := readValues(t, db)["04099"]; value != "right" {
+			t.Errorf("value=%q, expected that of the completed import", value)
+		}
+	})
+}

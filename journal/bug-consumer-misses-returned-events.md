@@ -16,8 +16,9 @@
 | A marker at a fixed key of the stream | Each `After` listing would read that key |
 | Mark whenever the stream has a later event | Every restore of a singly deleted event would refuse all consumers |
 
-**Wrong guesses.** That a marker may refuse every lower position: `TestRestoreUndoesImportedExpiry` has a consumer before the returned events, so the key now has the time of the first one. And that the history tree has every deletion. The [model of jobs](job-ownership.md#the-model) found in its first 300 seeds that a marker is among the head's current versions until its flush.
+**Wrong guesses.** That a marker may refuse every lower position: `TestRestoreUndoesImportedExpiry` has a consumer before the returned events, so the key now has the time of the first one. And that the history tree has every deletion. The [model of jobs](job-ownership.md#the-model) found in its first 300 seeds that a marker is among the head's current versions until its flush. An independent test refuted two more: that a cancellation may always revert its
+marker, although a later import has kept the events, and that a marker may refuse the events of its own job, which ended the paging of a raw stream for good. `admin/import_events_test.go` has both.
 
 **Tests.** `TestConsumerIsRefusedAfterJobWritesBehindItsPosition` and the other tests of `events_test.go`, and `TestConsumerIsRefusedAfterImportWritesBehindItsPosition`.
 
-**Cost.** 20,000 events take 10% to 15% longer: see [the design](job-ownership.md). A listing of events that are older than an expired event of their partition reads the history tree, in one more round trip if that is cold. A raw position cannot acknowledge a marker, so raw consumers must pass it with `Start`. A consumer that passes a deleted event still misses its return if no later event was written in between.
+**Cost.** 20,000 events take 10% to 15% longer: see [the design](job-ownership.md). A listing of events that are older than an expired event of their partition reads the history tree, in one more round trip if that is cold. A raw position cannot acknowledge a marker, so raw listings must pass the appends that precede the job with `Start`. A consumer that passes a deleted event still misses its return if no later event was written in between.

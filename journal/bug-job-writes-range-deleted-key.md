@@ -6,8 +6,8 @@
 
 **Cause.** A range deletion gives no version to an absent key.
 
-**Fix.** A range deletion adds its part of the scope to one value of each running job, which `Batch.CheckCutoff` reads. The value is deleted when the job stops running, so an erasure leaves none of its bounds. See [the design](job-ownership.md).
+**Fix.** A range deletion stores its part of the scope in a key of each running job, which `Batch.CheckCutoff` reads. An erasure of a bound interrupts the job, and deletes those keys. See [the design](job-ownership.md).
 
-**Tests.** `TestRestoreKeepsRangeDeletionOfAbsentRecord` fails without it. `TestRestoreIgnoresRangeDeletionsOfOtherKeys` and `TestErasureLeavesNoBoundOfRangeDeletion` guard the new value.
+**Tests.** `TestRestoreKeepsRangeDeletionOfAbsentRecord` fails without it. `TestRestoreIgnoresRangeDeletionsOfOtherKeys` and `TestErasureLeavesNoBoundOfRangeDeletion` guard the new keys, and so does `TestImportWritesKeysBetweenManyDeletedRanges`.
 
-**Cost.** None without a running job. Beside one, range deletions in its scope conflict with each other. Above 64 KiB of ranges, neighbours are joined, and the job may stop at a key between them. A range deletion by version 0.5 is not recorded.
+**Cost.** None without a running job. Beside one, a range deletion in its scope also writes the partition of the jobs, and each batch reads all those ranges. A range deletion by version 0.5 is not recorded.

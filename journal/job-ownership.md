@@ -36,7 +36,8 @@ A pass of version 0.5 ignores the protection, and so may one that began before t
 
 ## Range deletions
 
-The ranges are stored only while the job runs, in one key. A key for each range would need a range deletion for each interrupted job, and a transaction has only 64. The cancellation keeps relying on
+The first version kept all ranges of a job in one value, and joined neighbours above 64 KiB. An independent model-run test showed both to be wrong: 40 deleting instances made 188 calls
+instead of 1,320, and an import skipped 5,215 keys between 1,600 ranges. Each range now has its own key, which is written without a read. The cancellation keeps relying on
 [single deletions](bug-cancel-reverts-range-deletion.md), because it must outlast an erasure, and the bounds must not.
 
 ## Cost

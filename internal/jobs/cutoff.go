@@ -153,3 +153,15 @@ func (j *Job) readKeptCount(run *engine.Run) (int64, error) {
 	}
 	return decodeEntry[int64](entries[0])
 }
+
+// ReadPendingKeys returns the scopes of the running imports and restores, other than that of b, which overlap keys. Those may still write them.
+func (b *Batch) ReadPendingKeys(keys []string) (keyrange.Set, error) {
+	imports, err := readRevertibleJobs(b.Run, keyrange.NewKeySet(keys...))
+	var ranges []keyrange.Range
+	for _, job := range imports {
+		if job.ID != b.job.ID && job.State == StateRunning {
+			ranges = append(ranges, job.Scope...)
+		}
+	}
+	return keyrange.NewSet(ranges...), err
+}

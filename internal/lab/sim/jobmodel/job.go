@@ -176,7 +176,7 @@ func (j *job) noteOtherJob(other *job, changes map[string]string, isCompleted bo
 		_, isWritten := j.earlierValues[key]
 		j.skippableKeys[key] = true
 		switch {
-		case isChanged && !isWritten && j.stored.State == admin.JobRunning:
+		case (isChanged || isCompleted && other.stored.Cutoff > j.stored.Cutoff) && !isWritten && j.stored.State == admin.JobRunning:
 			j.laterKeys[key] = true
 		case isCompleted && isWritten && (other.laterKeys[key] || other.skippableKeys[key]):
 			j.keepableKeys[key] = true
