@@ -119,7 +119,7 @@ func TestErasureOfOrdinaryKeysInsideStreamReadsFewOfThem(t *testing.T) {
 }
 
 func TestErasureFindsLastEventBelowOrdinaryKeys(t *testing.T) {
-	runInDatabase(t, func(t *testing.T, d *database) {
+	runInDatabase(t, func(_ *testing.T, d *database) {
 		keys := d.appendJobs(2)
 		d.putValue("jobs/@0042/a", "1")
 		d.putValue(keys[1]+"/note", "1")
