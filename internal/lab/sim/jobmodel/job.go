@@ -237,9 +237,9 @@ func (m *model) explainsError(j *job, c *call) bool {
 	switch err := c.err; {
 	case errors.Is(err, ledger.ErrJobSuperseded), errors.Is(err, ledger.ErrJobCanceled):
 		return !isRunning && j.stored.State != admin.JobCompleted
-	case errors.Is(err, ledger.ErrInvalidArgument) && !strings.HasPrefix(c.name, "cancellation"):
+	case errors.Is(err, ledger.ErrInvalidArgument) && (strings.HasPrefix(c.name, "import") || strings.HasPrefix(c.name, "repetition")):
 		return j.hasEmptyInput // The tenant has got its first value during the check.
-	case errors.Is(err, ledger.ErrInvalidArgument):
+	case errors.Is(err, ledger.ErrInvalidArgument): // A cancellation, or its resumption, is refused.
 		return j.isFinished() || m.jobs[len(m.jobs)-1] != j || wasPaused
 	case errors.Is(err, ledger.ErrConcurrentWrite):
 		return j.stored.State == admin.JobCompleted && len(j.laterKeys)+len(j.skippableKeys) > 0
