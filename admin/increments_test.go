@@ -93,7 +93,8 @@ func TestIncrementPassesOnRemovalsOfRecordsAndIndexEntries(t *testing.T) {
 		table.NewUniqueIndex(contacts, "email", func(_, email string) string { return email })
 		ctx, db := t.Context(), openDatabase(t, newSlowStore(t, 1))
 		_, err := db.RunTransaction(ctx, func(tx *ledger.Tx) error {
-			for _, org := range []string{"deleted", "erased", "kept"} {
+			// The floor of the erased index value also covers the value of "existing", which has the same first byte.
+			for _, org := range []string{"deleted", "erased", "existing", "kept"} {
 				contacts.InsertRecord(tx, org, org+"@test")
 				notes.InsertRecord(tx, org, "dropped@test")
 			}
@@ -106,8 +107,8 @@ func TestIncrementPassesOnRemovalsOfRecordsAndIndexEntries(t *testing.T) {
 		mustSucceed(t, orgs.DeleteParent(ctx, db, "deleted", jobtest.WithNewID()))
 		chain.addExport(t, db)
 		restored := chain.requireSameExport(t, db, chain.files...)
-		if report, err := contacts.VerifyIndexes(ctx, restored); err != nil || report.FaultCount > 0 || report.RecordCount != 1 {
-			t.Fatalf("report=%+v err=%v, expected one record and no fault", report, err)
+		if report, err := contacts.VerifyIndexes(ctx, restored); err != nil || report.FaultCount > 0 || report.RecordCount != 2 {
+			t.Fatalf("report=%+v err=%v, expected two records and no fault", report, err)
 		}
 		if versions := exportDatabase(t, restored, admin.ExportOptions{History: true}); strings.Contains(versions, "erased@test") {
 			t.Fatalf("the restored database has the erased index value:\n%s", versions)

@@ -53,6 +53,8 @@ func TestRetentionKeepsValueThatWasRenewedDuringPass(t *testing.T) {
 	runScenario(t, nil, func(c *cluster) {
 		c.operator.commitValues("a/1=old", "a/2=old")
 		time.Sleep(2 * time.Hour)
+		// This commit advances the clock of the head, so the first PUT of the pass is the deletion.
+		c.operator.commitValues("a/3=new")
 		expirer := c.openDatedInstance(0)
 		deletion := expirer.SuspendRequests(c.matchHead(scenario.MethodPut, "a/1"))
 		requireNoError(c.t, expirer.DeclareRetention("a/", ledger.Retention{MaxAge: time.Hour}))
@@ -62,6 +64,6 @@ func TestRetentionKeepsValueThatWasRenewedDuringPass(t *testing.T) {
 		c.operator.commitValues("a/1=renewed")
 		deletion.ReleaseRequests()
 		requireNoError(c.t, <-result)
-		requireEqual(c.t, "scan", c.operator.scanDatabase(), "a/1=renewed")
+		requireEqual(c.t, "scan", c.operator.scanDatabase(), "a/1=renewed a/3=new")
 	})
 }
