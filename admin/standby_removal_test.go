@@ -140,8 +140,11 @@ func TestStandbyFollowsCommitsDuringItsErasure(t *testing.T) {
 		standby := waitUntilCurrent(t, objects)
 		store.isStalled.Store(true)
 		mustSucceed(t, primary.EraseRange(ctx, ledger.KeyRange{Prefix: "secret"}, jobtest.WithNewID()))
-		later := mustPutValue(t, primary, "later", nil).Timestamp
-		time.Sleep(3 * time.Second)
+		var later ledger.Timestamp
+		for range 2 { // The second pass has no purge of its own.
+			later = mustPutValue(t, primary, "later", nil).Timestamp
+			time.Sleep(3 * time.Second)
+		}
 		if status, err := admin.GetStandbyStatus(ctx, standby); err != nil || status.Checkpoint < later || !status.HasPendingRemovals {
 			t.Errorf("status=%+v err=%v, expected pending removals, and a checkpoint of at least %d", status, err, later)
 		}

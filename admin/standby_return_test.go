@@ -92,7 +92,7 @@ func TestPlannedPromotionRefusesToFinishForcedOne(t *testing.T) {
 		mustPutValue(t, primary, "key", []byte("later"))
 		planned := admin.PromoteOptions{Primary: primary}
 		_, err := admin.PromoteStandby(ctx, standby, planned)
-		if status, _ := admin.GetStandbyStatus(ctx, standby); status.IsPromoted || !errors.Is(err, ledger.ErrInvalidArgument) {
+		if status, _ := admin.GetStandbyStatus(ctx, standby); status.IsPromoted || !errors.Is(err, ledger.ErrInvalidArgument) || !strings.Contains(err.Error(), "a forced promotion has ended") {
 			t.Errorf("status=%+v err=%v, expected a refusal", status, err)
 		}
 		_, promoted := promoteStandby(t, store, admin.PromoteOptions{Force: true})

@@ -21,7 +21,7 @@ var standbyMutations = []Mutation{
 		{"internal/jobs/standby/successor.go", `&& !c.isRevocable &&`, `&& false &&`},
 	}},
 	{"standby-publishes-history-with-gap", "admin", "TestStandbyShowsNoVersionBeforeMissingOne", []Edit{
-		{"internal/jobs/standby/purges.go", `if floor.Timestamp > checkpoint.Timestamp {`, `if floor.Timestamp < checkpoint.Timestamp {`},
+		{"internal/jobs/standby/purges.go", `if floor.Timestamp > checkpoint.Timestamp {`, `if floor.Timestamp > checkpoint.Timestamp && false {`},
 	}},
 	{"standby-ignores-purges", "admin", "TestStandbyHasVersionsAndRemovalsOfItsPrimary", []Edit{
 		{"internal/format/head/purge_clocks.go", `PurgeClock{id, h.Clock}`, `PurgeClock{id, 0}`},
