@@ -195,3 +195,21 @@ func TestResumedImportKeepsEqualValuesOfCompletedImport(t *testing.T) {
 		}
 	})
 }
+
+func TestImportReplacesValueThatExpiresAfterItsStart(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx, database, input, options := t.Context(), ledgertest.NewDatabase(t), formatLines(4100, "imported"), admin.ImportOptions{JobID: "import", Overwrite: true}
+		database.EnableStoreTime()
+		db := database.OpenInstance().DB
+		mustPutValue(t, db, "04099", []byte("earlier"))
+		interruptImport(t, database.GetStore(), options, input)
+		mustSucceed(t, db.DeclareRetention("0409", ledger.Retention{MaxAge: time.Hour}))
+		time.Sleep(2 * time.Hour)
+		mustSucceed(t, db.ApplyRetention(ctx))
+		requireError(t, "the expired key", getError(db.GetValue(ctx, "04099")), ledger.ErrNotFound)
+		mustSucceed(t, importFiles(ctx, database.GetStore(), options, input))
+		if value := readValues(t, db)["04099"]; value != "imported" {
+			t.Errorf("value=%q, expected the imported one", value)
+		}
+	})
+}

@@ -6,7 +6,7 @@
 
 **Cause.** Only the jobs of tenants compared a key with the cutoff.
 
-**Fix.** Every batch of every import, restore and cancellation calls `Batch.CheckCutoff`. A raw import skips such a key, completes, and returns `ErrConcurrentWrite` with the count, as a removal does. Stopping instead would let one write end a large import for good.
+**Fix.** Every batch of every import, restore and cancellation calls `Batch.CheckCutoff`. A raw import skips such a key, completes, and returns `ErrConcurrentWrite` with the count, as a removal does. Stopping instead would let one write end a large import for good. The first version also took a deletion by `MaxAge` for a later commit, which an independent test showed. An import now ignores those (`TestImportReplacesValueThatExpiresAfterItsStart`).
 
 **Tests.** `TestResumedImportKeepsLaterCommits` fails without it, in all five cases.
 

@@ -62,8 +62,13 @@ func (b *Batch) CheckCutoff(ctx context.Context, changes []Change) ([]KeyState, 
 		return nil, err
 	}
 	span := keyrange.ForKey(keys[uncertain[0]]).ExtendRange(keyrange.ForKey(keys[uncertain[len(uncertain)-1]]))
+	// An import would have replaced a value before its MaxAge. A restore or a cancellation would return an even older one.
+	ignoresExpiries := b.job.State == StateRunning && b.job.Kind != KindRestoreParent
 	versions, transactions := map[int][]tree.Entry{}, map[tree.TransactionID]bool{}
 	trims, err := b.job.scanVersions(b.Context, keyrange.Set{span}, b.job.Cutoff, func(version tree.Entry) bool {
+		if ignoresExpiries && version.Flags&head.FlagExpired != 0 {
+			return true
+		}
 		if index, isChanged := slices.BinarySearch(keys, version.Key); isChanged && version.Timestamp > b.getReplacedTimestamp(changes[index]) {
 			versions[index], transactions[version.Transaction] = append(versions[index], tree.Entry{Transaction: version.Transaction}), true
 		}
