@@ -64,15 +64,14 @@ type clockReading struct {
 	isDecided bool
 }
 
+func (r clockReading) getSelectedTime() time.Time { return r.getTime(r.source) }
+
 // NewClock returns a Clock, and makes Settings.GetWallTime return its corrected time.
 func NewClock(environment Environment) *Clock {
 	c := &Clock{environment: environment, getLocalTime: environment.Settings.GetWallTime, firstSearchDone: make(chan struct{})}
 	c.fleet.clock, c.fleet.updateRequested = c, make(chan struct{}, 1)
 	c.fleet.firstSelection, c.fleet.endFirstWait = context.WithCancel(context.Background())
-	environment.Settings.GetWallTime = func() time.Time {
-		reading := c.readClocks()
-		return reading.getTime(reading.source)
-	}
+	environment.Settings.GetWallTime = func() time.Time { return c.readClocks().getSelectedTime() }
 	return c
 }
 

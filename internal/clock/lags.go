@@ -25,7 +25,7 @@ func (s clockSample) getLagAllowance() time.Duration {
 // A clock can step at any instruction, so the check of an earlier reading does not suffice. With correct clocks it sends no request.
 func (c *Clock) ReadReportedMicros(ctx context.Context, names Names) (uint64, error) {
 	reading := c.readClocks()
-	return uint64(max(reading.getTime(reading.source).UnixMicro(), 1)), c.storeClockLags(ctx, names, reading)
+	return uint64(max(reading.getSelectedTime().UnixMicro(), 1)), c.storeClockLags(ctx, names, reading)
 }
 
 // storeClockLags reports the lag behind each clock separately, because retention ignores the report of a clock that is far ahead.
@@ -38,7 +38,7 @@ func (c *Clock) storeClockLags(ctx context.Context, names Names, reading clockRe
 
 // storeClockLag makes a stored report cover the next half of clockReportLifetime, if the lag of reading behind clockTime needs one.
 func (c *Clock) storeClockLag(ctx context.Context, names Names, reading clockReading, clockTime time.Time) error {
-	now := reading.getTime(reading.source)
+	now := reading.getSelectedTime()
 	lag := clockTime.Sub(now)
 	if lag <= reading.getLagAllowance() {
 		return nil

@@ -30,7 +30,7 @@ var clockMutations = []Mutation{
 		{"internal/partition/clock.go", `keyrange.Set{{}}`, `nil`},
 	}},
 	{"clock-ignores-store-time", "ledgertest", "TestStoreTimeCorrectsWrongWallClock", []Edit{
-		{"internal/clock/clock.go", `return reading.getTime(reading.source)`, `return reading.wallTime`},
+		{"internal/clock/clock.go", `return r.getTime(r.source)`, `return r.wallTime`},
 	}},
 	{"clock-ignores-step", scenarios, "TestStepOfEitherClockShiftsNoTimestamp", []Edit{
 		{"internal/clock/arbiter.go", `case hasWallStep == hasStoreStep:`, `case true || hasStoreStep:`},
@@ -52,6 +52,7 @@ var clockMutations = []Mutation{
 	}},
 	{"clock-small-lag-is-not-reported", scenarios, "TestSlightlySlowClockExpiresNothingEarly", []Edit{
 		{"internal/clock/check.go", `return c.storeClockLags(ctx, names, first)`, `return nil`},
+		{"internal/clock/lags.go", `, c.storeClockLags(ctx, names, reading)`, `, nil`},
 	}},
 	{"clock-retention-ignores-unreported-lag", scenarios, "TestSlightlySlowClockExpiresNothingEarly", []Edit{
 		{"internal/clock/reports.go", `cutoff.Add(-r.sample.getLagAllowance())`, `cutoff`},
