@@ -83,6 +83,14 @@ func (p *process) pollRecentKey(ctx context.Context, r workload.Random) {
 		return
 	}
 	key := workload.DrawElement(r, s.recentKeys...)
+	s.mutex.Unlock()
+	p.pollKey(ctx, key)
+}
+
+// pollKey reports a violation if p reads a version of key below one that was stored before.
+func (p *process) pollKey(ctx context.Context, key string) {
+	s := p.simulation
+	s.mutex.Lock()
 	storedTimestamp := s.storedTimestamps[key]
 	s.mutex.Unlock()
 	ctx, cancel := context.WithTimeout(ctx, 2*time.Second)

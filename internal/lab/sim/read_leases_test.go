@@ -2,6 +2,7 @@ package sim
 
 import (
 	"context"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -38,14 +39,21 @@ func TestScriptedWriteBesideIsolatedLeaseHolders(t *testing.T) {
 		s.runPhases(func() {
 			s.waitUntilJoined()
 			putKey(s.getProcess(0))
-			for round := range 2 * s.instanceCount {
+			// An isolation moves the member's roles, so each member is isolated in several rounds, with each writer.
+			for round := range s.instanceCount * s.instanceCount {
 				for startedAt := time.Now(); time.Since(startedAt) < 8*leaseDuration; time.Sleep(pollInterval) {
-					s.getProcess(r.IntN(s.instanceCount)).pollRecentKey(ctx, r)
+					s.getProcess(r.IntN(s.instanceCount)).pollKey(ctx, "polled")
 				}
-				isolated := s.getProcess(round / 2)
+				isolated := s.getProcess(round % s.instanceCount)
 				isolated.node.SetCut(true, true)
-				putKey(s.getProcess((round/2 + round%2) % s.instanceCount))
-				isolated.pollRecentKey(ctx, r)
+				var writer sync.WaitGroup
+				writer.Go(func() { putKey(s.getProcess((round + 1 + round/s.instanceCount) % s.instanceCount)) })
+				// A stale read is possible from the PUT on, while the writer still waits.
+				for startedAt := time.Now(); time.Since(startedAt) < leaseDuration; time.Sleep(pollInterval / 2) {
+					isolated.pollKey(ctx, "polled")
+				}
+				writer.Wait()
+				isolated.pollKey(ctx, "polled")
 				isolated.node.SetCut(false, false)
 			}
 		}, func(*process) {})
