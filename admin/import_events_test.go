@@ -1,6 +1,7 @@
 package admin_test
 
 import (
+	"errors"
 	"fmt"
 	"strings"
 	"testing"
@@ -9,6 +10,7 @@ import (
 
 	"github.com/nuvola-fleet/ledger"
 	"github.com/nuvola-fleet/ledger/admin"
+	"github.com/nuvola-fleet/ledger/internal/lab/knownbug"
 	"github.com/nuvola-fleet/ledger/objectstore"
 	"github.com/nuvola-fleet/ledger/objectstore/memstore"
 )
@@ -72,6 +74,20 @@ func TestImportWritesKeysBetweenManyDeletedRanges(t *testing.T) {
 		mustSucceed(t, importFiles(t.Context(), store, options, lines.String()))
 		if valueCount := len(readValues(t, db)); valueCount != userCount {
 			t.Errorf("valueCount=%d, expected %d", valueCount, userCount)
+		}
+	})
+}
+
+func TestNewListingContinuesAfterAppendThatPrecedesImport(t *testing.T) {
+	expectation := knownbug.ExpectFailure(t, "raw-append-before-import-is-refused")
+	runWithEarlierEvents(t, func(t *testing.T, store objectstore.Store, db *ledger.DB, export, _ string) {
+		mustSucceed(t, importFiles(t.Context(), store, admin.ImportOptions{}, export))
+		events, err := db.GetRange(t.Context(), ledger.Query{Prefix: "log/"})
+		mustSucceed(t, err)
+		if _, err := db.GetRange(t.Context(), ledger.Query{Prefix: "log/", After: events[len(events)-1].Key}); errors.Is(err, ledger.ErrHistoryUnavailable) {
+			expectation.Errorf("err=%v, expected nil for a listing that has all events", err)
+		} else {
+			mustSucceed(t, err)
 		}
 	})
 }
