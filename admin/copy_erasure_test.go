@@ -254,8 +254,13 @@ func TestEarlierRestoreReturnsNoErasedValue(t *testing.T) {
 						}
 						return store, getError(admin.RestoreDatabase(ctx, store, backup, options))
 					}
-					requireError(t, "the restore of a state with the value", getError(restore(admin.RestoreOptions{Until: withValues})), admin.ErrStateErased)
-					store, err := restore(admin.RestoreOptions{Until: afterDeletion})
+					store, err := restore(admin.RestoreOptions{Until: withValues})
+					requireError(t, "the restore of a state with the value", err, admin.ErrStateErased)
+					if loads, err := admin.ListLoads(ctx, store); err != nil || loads[0].State != admin.JobCanceled {
+						t.Errorf("loads=%+v err=%v, expected a canceled one", loads, err)
+					}
+					requireNoRemnant(t, store, "secret")
+					store, err = restore(admin.RestoreOptions{Until: afterDeletion})
 					mustSucceed(t, err)
 					requireNoRemnant(t, store, "secret-"+name)
 					verifyDatabase(t, store)

@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/sha256"
 	"encoding/json"
+	"errors"
 	"fmt"
 
 	"github.com/nuvola-fleet/ledger"
@@ -29,7 +30,7 @@ type RestoreOptions struct {
 	// has destroyed a part of that state before the next backup, the error is ledger.ErrHistoryUnavailable.
 	AsOf ledger.Timestamp
 	// KeepErased ignores the erasures of the backups after the restored one, so their values return. Without it they are applied
-	// to the history, and if one has destroyed a value of the restored state, the error is ErrStateErased.
+	// to the history, and if one has destroyed a value of the restored state, the error is ErrStateErased, and the job is canceled.
 	KeepErased bool
 	OnProgress ProgressFunc
 	// DatabaseOptions configure the connections to both stores. They must be the same in all processes.
@@ -57,7 +58,10 @@ func RestoreDatabase(ctx context.Context, store, source objectstore.Store, optio
 		}
 		return storeio.UseClient(ctx, store, options.DatabaseOptions, func(client *storeio.Client) error {
 			result, err := request.RunJob(ctx, client, job.buildDatabase)
-			if err != nil {
+			if errors.Is(err, ErrStateErased) { // Other parts may have stored the index entries of the erased record.
+				_, cancelErr := load.CancelJob(ctx, client, options.JobID)
+				return errors.Join(err, cancelErr)
+			} else if err != nil {
 				return err
 			}
 			return json.Unmarshal(result, &report)

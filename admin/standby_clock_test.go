@@ -58,3 +58,35 @@ func TestPromotionWithWrongClockResumes(t *testing.T) {
 		}
 	})
 }
+
+// A commit timestamp is a fencing token. The source commits after the state that its copy gets.
+func TestCommitOfSlowClockFollowsLostCommitsOfSource(t *testing.T) {
+	for name, prepareCopy := range map[string]func(*testing.T, *ledger.DB, objectstore.Store) func(){
+		"restore": func(t *testing.T, source *ledger.DB, store objectstore.Store) func() {
+			backup := memstore.NewStore()
+			backUpDatabase(t, source, backup, false)
+			return func() { mustSucceed(t, getError(admin.RestoreDatabase(t.Context(), store, backup, restoreOptions))) }
+		},
+		"import": func(t *testing.T, source *ledger.DB, store objectstore.Store) func() {
+			export := exportDatabase(t, source, admin.ExportOptions{})
+			return func() { mustSucceed(t, importFiles(t.Context(), store, admin.ImportOptions{}, export)) }
+		},
+		"forced promotion": func(t *testing.T, source *ledger.DB, store objectstore.Store) func() {
+			copyOnce(t, store, source)
+			return func() { promoteStandby(t, store, admin.PromoteOptions{Force: true}) }
+		},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			source, store := openDatabase(t, memstore.NewStore()), memstore.NewStore()
+			mustPutValue(t, source, "lease", nil)
+			finishCopy := prepareCopy(t, source, store)
+			time.Sleep(time.Minute)
+			lost := mustPutValue(t, source, "lease", nil).Timestamp
+			time.Sleep(time.Second)
+			finishCopy()
+			if later := mustPutValue(t, openDatabase(t, store, useSlowClock), "lease", nil).Timestamp; later <= lost {
+				t.Errorf("%s: timestamp=%d, expected one above %d", name, later, lost)
+			}
+		})
+	}
+}

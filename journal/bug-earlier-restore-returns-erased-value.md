@@ -20,6 +20,8 @@ A drop is not applied, because undoing one is a main use of an earlier state.
 **Second fix.** A model-run test of the first found three faults: it overlooked idempotency records without a prefix, a later drop refused the restore, and so did
 an `EraseHistory` that had kept the restored value. The erasure log does not say whether a value had ended, so the restore now looks for its successor (`TestEarlierRestoreIsRefusedOnlyForErasedValues`).
 
+A refused restore had also left the other parts in its location, with the index entries of the erased record. It now cancels its job, which empties them.
+
 **What remains.** A joined floor refuses every state that has a value in its range. A backup without history by version 0.5 does not record the erasures of single keys.
 
 **Test.** `TestEarlierRestoreReturnsNoErasedValue`, which fails on version 0.5.

@@ -73,7 +73,7 @@ All need the same --job.`,
 			options.JobID, options.OnProgress = getJobID(command), progress.printProgress
 			report, err := admin.RestoreDatabase(command.Context(), store, source, options)
 			if progress.eraseProgress(); errors.Is(err, admin.ErrStateErased) {
-				return fmt.Errorf("%w; choose a time after that erasure, or add --keep-erased with a new --job and repeat the erasure", err)
+				return fmt.Errorf("%w; with a new --job, choose a time after that erasure, or add --keep-erased and repeat the erasure", err)
 			} else if err != nil {
 				return err
 			}

@@ -358,7 +358,11 @@ func (r *Replica) Promote(ctx context.Context, primary *Primary) error {
 	client, timestamp := r.partitions.Store, r.pass.Timestamp
 	steps := []func(context.Context) error{
 		func(ctx context.Context) error {
-			return jobs.AdvanceClocks(ctx, r.engine, keyrange.Set{{}}, timestamp)
+			minClock := timestamp
+			if primary == nil { // Later commits must also follow the lost ones, whose timestamps may be fencing tokens.
+				minClock = max(minClock, r.partitions.Settings.GetWallMicros())
+			}
+			return jobs.AdvanceClocks(ctx, r.engine, keyrange.Set{{}}, minClock)
 		},
 		func(ctx context.Context) error {
 			return directory.StoreOrigin(ctx, client, r.getNames(), directory.Origin{DatabaseID: checkpoint.Primary, Timestamp: timestamp})

@@ -40,7 +40,9 @@ type Load struct {
 func (l Load) GetNames() storeio.Names { return storeio.NewNames(l.Record.DatabaseID) }
 
 // initializeHead gives h what all heads of l have, whichever release resumes it.
-func (l Load) initializeHead(h *head.Head) { h.FormatVersion, h.Fences = l.Record.Version, l.Fences }
+func (l Load) initializeHead(h *head.Head) {
+	h.FormatVersion, h.Fences, h.MaxWallTime = l.Record.Version, l.Fences, l.Record.LoadTime
+}
 
 // WritePartitions passes a Writer for each of starts, which ascend from the idempotency namespace,
 // to addVersions. It stores no head unless that succeeds. Every call must add the same versions.
@@ -81,6 +83,7 @@ func (l Load) FinishLoad(ctx context.Context, starts []string) error {
 	err := background.RunParallel(ctx, len(statusStarts), func(ctx context.Context, index int) error {
 		empty := head.NewHead(keyrange.Range{Start: starts[index], End: starts[index+1]})
 		l.initializeHead(empty)
+		empty.Clock = empty.MaxWallTime
 		return l.Client.CreateObject(ctx, names.GetHeadName(head.GetID(starts[index])), head.EncodeHead(empty))
 	})
 	if err != nil {

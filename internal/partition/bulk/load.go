@@ -227,6 +227,8 @@ func (w *Writer) FinishPartition() error {
 	if err := w.finishTrees(); err != nil {
 		return err
 	}
+	// A source may have committed after its backup. A commit here must follow those too, even if its instance's clock is behind.
+	w.head.Clock = max(w.head.Clock, w.head.MaxWallTime)
 	name := w.names.GetHeadName(head.GetID(w.head.Keys.Start))
 	_, isOwn, err := w.client.SwapObject(w.ctx, storeio.Swap{Name: name, Body: head.EncodeHead(w.head)})
 	if err == nil && !isOwn && w.storedNames == nil {
