@@ -35,3 +35,8 @@ It ends with racing planned promotions, forced ones and `read-only off`, and wit
 | | 0.6 | 0.93-0.97 | 1.77-1.79 | 22.4-23.6 | 3,543-3,835 | 2.46-2.64 |
 
 An erasure thus ends about 2 s later in the standby. A large one that a stopped replicator catches up with delays the checkpoint until the trees are purged; that was not measured.
+
+## Seeds
+
+The first 300 seeds found [two faults with wrong clocks](bug-wrong-clock-stops-standby.md) and [one of the purge log](bug-purge-log-keeps-erased-value.md).
+Seeds 1 to 750 then passed, in three batches on successive commits. A seed takes about 5 s on a busy machine, and no longer run was made.
