@@ -8,7 +8,7 @@
 
 **Fix.** No value has an envelope before format 3, and the upgrade to that format stores `legacy_timestamp` in the catalog. Reads, puts, indexes and tenant copies escape a value at or below it. Rewriting such values in the upgrade was rejected: it reads all tables, and leaves their history wrong.
 
-**Still open.** Version 0.5 has not stored when it finalized, so nothing tells the two apart in such a database. The timestamp is also missing after the upgrade of a read-only database, and it does not cover a value that gets a new timestamp from an export of version 0.4, an import into an existing database or a cancellation.
+**Still open.** Version 0.5 has not stored when it finalized, so nothing tells the two apart in such a database. The timestamp is also missing after the upgrade of a read-only database and after the restore of a backup from before format 3, and it does not cover a value that gets a new timestamp from an export of version 0.4, an import into an existing database or a cancellation.
 
 **Test.** `TestValueFromBeforeFormat3IsNoEnvelope`. `TestValueFromBeforeFinalizationByVersion05IsNoEnvelope` is expected to fail.
 

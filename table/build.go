@@ -27,11 +27,17 @@ func (x *Index[I, K, V]) BuildIndex(ctx context.Context, db *ledger.DB, options 
 func buildIndex(ctx context.Context, db *ledger.DB, d *catalog.IndexDeclaration, options BuildOptions) error {
 	e := engine.UnwrapHandle(db)
 	return e.RunUnboundedOperation(ctx, "build_index", func(ctx context.Context) error {
+		if err := schema.WaitBeforeRegistration(ctx, e, d.Table, options); err != nil {
+			return err
+		}
 		isRegistered, err := schema.RegisterNewTable(ctx, e, d.Table)
 		if err != nil || !isRegistered {
 			return err
 		}
 		err = schema.BuildIndex(ctx, e, d, options)
+		if err == nil {
+			err = schema.RecordNotation(ctx, e, d.Table)
+		}
 		if err == nil && d.IsPaginated {
 			err = schema.EnableVersioning(ctx, e, d)
 		}
@@ -39,7 +45,7 @@ func buildIndex(ctx context.Context, db *ledger.DB, d *catalog.IndexDeclaration,
 			err = schema.ConvertIndex(ctx, e, d, options)
 		}
 		if err == nil {
-			err = schema.AddZeroTexts(ctx, e, d)
+			err = schema.AddZeroTexts(ctx, e, d, options)
 		}
 		return err
 	})

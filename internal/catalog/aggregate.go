@@ -79,7 +79,10 @@ func (x *BoundIndex) ComputeContribution(record tree.Entry, stripe uint64) (Mani
 	recordKey := x.Table.GetTupleKey(record.Key)
 	value, _ := recordvalue.CutVersion(record.Value)
 	section := ManifestSection{IndexID: x.Stored.ID, Kind: manifest.KindAggregate, Stripe: stripe, Amount: "1"}
-	var err error
+	err := x.checkConversion()
+	if err != nil {
+		return section, err
+	}
 	if section.Values, err = x.Fields.ComputeValues(recordKey, value, x.IsSparse); err == nil && x.Aggregate.Amount != nil {
 		var amounts []string
 		if amounts, err = x.Aggregate.Amount.ComputeValues(recordKey, value, false); err == nil {

@@ -190,8 +190,8 @@ func (d *TableDeclaration) ComputeEntries(indexes []*BoundIndex, record tree.Ent
 	}
 	var functionIndexes []*BoundIndex
 	for _, index := range indexes {
-		if definition := index.Stored.Conversion.Definition; definition != "" && definition != index.GetDefinition() {
-			return nil, fmt.Errorf("%w: %v is being converted to %q; BuildIndex with that declaration finishes the conversion", ErrSchemaMismatch, index.IndexDeclaration, definition)
+		if err := index.checkConversion(); err != nil {
+			return nil, err
 		}
 		if index.Fields == nil {
 			functionIndexes = append(functionIndexes, index)
@@ -215,6 +215,14 @@ func (d *TableDeclaration) ComputeEntries(indexes []*BoundIndex, record tree.Ent
 		entries = index.AppendEntries(entries, recordKey, values)
 	}
 	return entries, nil
+}
+
+// checkConversion fails if x is being converted to another definition. The conversion would miss a record with the values of x.
+func (x *BoundIndex) checkConversion() error {
+	if definition := x.Stored.Conversion.Definition; definition != "" && definition != x.GetDefinition() {
+		return fmt.Errorf("%w: %v is being converted to %q; BuildIndex with that declaration finishes the conversion", ErrSchemaMismatch, x.IndexDeclaration, definition)
+	}
+	return nil
 }
 
 func (x *BoundIndex) newMismatchError(recordKey string, cause error) error {

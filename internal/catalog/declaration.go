@@ -133,10 +133,10 @@ func NewStoredDeclaration(info tabletype.CollectionInfo) *TableDeclaration {
 	return table
 }
 
-// ListSignatures returns the texts by which a writer announces d: that of its initial definition, and that of its final one if it differs.
+// ListSignatures returns the texts by which a writer announces d: those of its initial and final definitions without zero texts, and that with them. None is repeated.
 func (d *IndexDeclaration) ListSignatures() []string {
-	d = d.WithoutZeroTexts() // Version 0.5 announces and awaits this form.
-	return slices.Compact([]string{d.Name + " " + d.GetInitialDefinition(), d.Name + " " + d.GetDefinition()})
+	former := d.WithoutZeroTexts() // Version 0.5 announces and awaits this form.
+	return slices.Compact([]string{d.Name + " " + former.GetInitialDefinition(), d.Name + " " + former.GetDefinition(), d.Name + " " + d.GetDefinition()})
 }
 
 // TableDeclaration is the part of a Table that does not depend on its types.

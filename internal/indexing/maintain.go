@@ -234,6 +234,9 @@ func (s *RunState) writeEntries() error {
 			}
 		}
 		if entry.Index.IsUnique && !wasOwned {
+			if err := s.checkFormerValues(entry, oldOwners); err != nil {
+				return err
+			}
 			operation = head.OperationInsert
 		}
 		if write := (head.Write{Operation: operation, Key: entry.Key, Value: entry.GetStoredValue()}); wasOwned {

@@ -80,3 +80,24 @@ func (c *recordChange) omitUnclaimedEntries(oldOwners map[string]string) {
 		c.finalEntries = slices.DeleteFunc(c.finalEntries, func(entry catalog.IndexEntry) bool { return isUnclaimed[entry.Key] })
 	}
 }
+
+// checkFormerValues fails if a record without its zero texts holds the unique value of entry. oldOwners has the entries that the run replaces.
+func (s *RunState) checkFormerValues(entry catalog.IndexEntry, oldOwners map[string]string) error {
+	if !entry.Index.IsGettingZeroTexts() {
+		return nil
+	}
+	for _, value := range entry.Index.Fields.ListFormerValues(entry.Value) {
+		key := entry.Index.Prefix + value
+		if _, isReplaced := oldOwners[key]; isReplaced {
+			continue
+		}
+		stored, err := s.Transaction.GetStoredEntries(s.Context, key)
+		if err != nil {
+			return err
+		}
+		if !stored[0].IsTombstone() {
+			return entry.NewUniquenessError()
+		}
+	}
+	return nil
+}

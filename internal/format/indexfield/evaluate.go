@@ -224,3 +224,20 @@ func (d *Definition) NormalizeBound(encoded string, textPrefix *tuple.TextPrefix
 	}
 	return tuple.EncodeTuple(elements)
 }
+
+// ListFormerValues returns the other results that WithoutZeroTexts can have for a record with the index value encoded.
+func (d *Definition) ListFormerValues(encoded string) []string {
+	values := []string{""}
+	for _, field := range d.fields {
+		var element string
+		element, encoded, _ = tuple.CutElements(encoded, 1)
+		isZeroText := field.zeroText != "" && element == stringCodec.EncodeKey(field.transformText(field.zeroText, false))
+		for position := range len(values) {
+			if isZeroText {
+				values = append(values, values[position]+encodedEmptyText)
+			}
+			values[position] += element
+		}
+	}
+	return values[1:]
+}

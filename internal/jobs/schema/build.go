@@ -2,9 +2,11 @@ package schema
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 
+	"github.com/nuvola-fleet/ledger"
 	"github.com/nuvola-fleet/ledger/internal/catalog"
 	"github.com/nuvola-fleet/ledger/internal/engine"
 	"github.com/nuvola-fleet/ledger/internal/format/codec"
@@ -143,6 +145,15 @@ func RegisterNewTable(ctx context.Context, e *engine.Engine, d *catalog.TableDec
 		return err
 	})
 	return isRegistered, err
+}
+
+// RecordNotation is catalog.RecordNotation as a step. It does nothing in a read-only database, where no write needs the notation.
+func RecordNotation(ctx context.Context, e *engine.Engine, d *catalog.TableDeclaration) error {
+	err := catalog.RunStep(ctx, e, func(ctx context.Context) error { return catalog.RecordNotation(ctx, e, d, 0) })
+	if errors.Is(err, ledger.ErrReadOnly) {
+		return nil
+	}
+	return err
 }
 
 // editStoredTable is UpdateCatalog for one table. It fails if that has been dropped.

@@ -72,8 +72,9 @@ func ConvertIndex(ctx context.Context, e *engine.Engine, d *catalog.IndexDeclara
 		stored := table.FindIndex(d.Name)
 		return stored != nil && stored.State == tabletype.IndexReady && stored.Definition == d.GetInitialDefinition()
 	}
+	signatures := d.ListSignatures()
 	for {
-		if err := waitForWriters(ctx, e, d, d.ListSignatures()[1], options, isUnconverted); err != nil {
+		if err := waitForWriters(ctx, e, d, signatures[len(signatures)-1], options, isUnconverted); err != nil {
 			return err
 		}
 		c, err := editStoredTable(ctx, e, d.Table, func(c *catalog.Catalog, table *catalog.StoredTable) (bool, error) {

@@ -25,7 +25,23 @@ func waitForRollout(ctx context.Context, e *engine.Engine, d *catalog.IndexDecla
 	})
 }
 
+// WaitBeforeRegistration returns when registering d with all of its indexes would fail no running writer, or when d is not new.
+func WaitBeforeRegistration(ctx context.Context, e *engine.Engine, d *catalog.TableDeclaration, options tabletype.BuildOptions) error {
+	for _, index := range d.GetIndexes() {
+		isNew := false
+		err := waitForWriters(ctx, e, index, index.ListSignatures()[0], options, func(table *catalog.StoredTable) bool {
+			isNew = table.KeyType == ""
+			return isNew
+		})
+		if err != nil || !isNew {
+			return err
+		}
+	}
+	return nil
+}
+
 // waitForWriters returns when every running writer of d's table announces signature, or when isChangeNeeded returns false.
+// That gets an empty StoredTable for a new table.
 func waitForWriters(ctx context.Context, e *engine.Engine, d *catalog.IndexDeclaration, signature string, options tabletype.BuildOptions, isChangeNeeded func(*catalog.StoredTable) bool) error {
 	for isWaiting := false; !options.RefuseOlderWriters; isWaiting = true {
 		var isBlocked bool
@@ -55,6 +71,9 @@ func checkBuildBlocked(ctx context.Context, e *engine.Engine, d *catalog.IndexDe
 		return false, err
 	}
 	table := c.Tables[d.Table.Name]
+	if c.IsTableNew(d.Table.Name) {
+		table = &catalog.StoredTable{}
+	}
 	if table == nil || !isChangeNeeded(table) {
 		return false, nil
 	}

@@ -25,7 +25,7 @@ const rewriteBatchSize = 128
 // AddZeroTexts converts d, if it is ready and was added before format 4, to the definition with its zero texts. It stays readable.
 //
 // Invariant: from the fence on, every write replaces the entries that its manifest lists by those of the new definition. The conversion is never canceled.
-func AddZeroTexts(ctx context.Context, e *engine.Engine, d *catalog.IndexDeclaration) error {
+func AddZeroTexts(ctx context.Context, e *engine.Engine, d *catalog.IndexDeclaration, options tabletype.BuildOptions) error {
 	former := d.WithoutZeroTexts()
 	if former == d {
 		return nil
@@ -35,15 +35,22 @@ func AddZeroTexts(ctx context.Context, e *engine.Engine, d *catalog.IndexDeclara
 	} else if err != nil {
 		return err
 	}
-	c, err := editStoredTable(ctx, e, d.Table, func(c *catalog.Catalog, table *catalog.StoredTable) (bool, error) {
+	needsConversion := func(table *catalog.StoredTable) bool {
 		stored := table.FindIndex(d.Name)
-		if stored == nil || stored.State != tabletype.IndexReady || stored.Definition != former.GetDefinition() || stored.Conversion.Definition != "" {
+		return stored != nil && stored.State == tabletype.IndexReady && stored.Definition == former.GetDefinition() && stored.Conversion.Definition == ""
+	}
+	signatures := d.ListSignatures()
+	if err := waitForWriters(ctx, e, d, signatures[len(signatures)-1], options, needsConversion); err != nil {
+		return err
+	}
+	c, err := editStoredTable(ctx, e, d.Table, func(c *catalog.Catalog, table *catalog.StoredTable) (bool, error) {
+		if !needsConversion(table) {
 			return false, nil
 		}
 		if _, err := c.BindTable(d.Table); err != nil { // This program could not finish the conversion.
 			return false, err
 		}
-		stored.Conversion = catalog.IndexConversion{Definition: d.GetDefinition(), Version: c.Version + 1}
+		table.FindIndex(d.Name).Conversion = catalog.IndexConversion{Definition: d.GetDefinition(), Version: c.Version + 1}
 		return true, nil
 	})
 	if err != nil {

@@ -12,6 +12,7 @@ import (
 	"sync/atomic"
 
 	"github.com/nuvola-fleet/ledger/internal/catalog"
+	"github.com/nuvola-fleet/ledger/internal/format/codec"
 	"github.com/nuvola-fleet/ledger/internal/format/tree"
 	"github.com/nuvola-fleet/ledger/internal/jobs"
 	"github.com/nuvola-fleet/ledger/internal/jobs/recordremoval"
@@ -51,6 +52,7 @@ func NewParentWriter(snapshot *ParentSnapshot, tables []*catalog.TableDeclaratio
 		ParentSnapshot: snapshot, Catalog: &catalog.Catalog{Tables: maps.Clone(c.Tables), LastIndexID: math.MaxInt64}, // No stored index has such an ID.
 		dependencies: dependencyGraph{nodes: map[string]*dependencyNode{}},
 	}
+	w.Catalog.HasFormat4 = snapshot.Engine.GetResolver().Partitions.Directory.Format.HasFormat(codec.Format4)
 	for _, table := range tables {
 		w.declared[table.Name] = table
 	}

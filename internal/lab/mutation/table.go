@@ -117,7 +117,7 @@ var tableMutations = []Mutation{
 		{"internal/format/recordvalue/schema.go", `change.Version > storedVersion`, `change.Version >= storedVersion`},
 	}},
 	{"schema-version-precedes-finalization", "table", "TestSchemaFeaturesBeforeFinalization", []Edit{
-		{"internal/indexing/maintain.go", `!recordvalue.HasEnvelope(change.final.Value)`, `true`},
+		{"internal/indexing/maintain.go", `!recordvalue.HasEnvelope(change.final.Value)`, `!recordvalue.HasEnvelope("")`},
 	}},
 	{"index-fields-are-not-stored", "table", "TestChangedIndexDefinitionIsAlwaysRefused", []Edit{
 		{"internal/catalog/declaration.go", ` + d.Fields.String()`, ``},
@@ -126,7 +126,7 @@ var tableMutations = []Mutation{
 		{"internal/jobs/schema/declared_index.go", `case v.Report.FaultCount > 0:`, `case false:`},
 	}},
 	{"conversion-admits-function-writers", "table", "TestConversionNoticesConcurrentFunctionWrite", []Edit{
-		{"internal/catalog/binding.go", `definition != "" && definition != index.GetDefinition()`, `false`},
+		{"internal/catalog/binding.go", `definition != "" && definition != x.GetDefinition()`, `false`},
 	}},
 	{"key-type-is-not-compared", "table", "TestEachMethodRefusesOutdatedKeyType", []Edit{
 		{"internal/catalog/key_type.go", `table.KeyType != d.KeyType`, `false`},
