@@ -1,0 +1,9 @@
+# fleetapi of version 0.5 replays a newer response without `email` and `name`
+
+**Found by** a model-run test on real processes.
+
+**Symptom.** In a rolling deployment, a repeated write on an instance of version 0.5 gets its status and IDs, without those two fields.
+
+**Cause.** This version keeps them out of idempotency records, which a member's erasure does not remove. Version 0.5 returns the record verbatim.
+
+**Not fixed.** Storing them again would let them outlast an erasure, which is worse. The changelog has an upgrade step. No Go test shows it, because it needs the program of version 0.5.
