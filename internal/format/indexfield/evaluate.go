@@ -232,7 +232,7 @@ func (d *Definition) ListFormerValues(encoded string) []string {
 		var element string
 		element, encoded, _ = tuple.CutElements(encoded, 1)
 		isZeroText := field.zeroText != "" && element == stringCodec.EncodeKey(field.transformText(field.zeroText, false))
-		for position := range len(values) {
+		for position := range values {
 			if isZeroText {
 				values = append(values, values[position]+encodedEmptyText)
 			}
