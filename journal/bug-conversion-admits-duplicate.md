@@ -8,8 +8,8 @@
 
 **Fix.** During the conversion, a write that claims such a value also reads the entries with `""` in those fields.
 
-**Still open.** The catalog changes before the fence is raised. In between, a writer with the earlier catalog can claim `""` after another has claimed the zero text. A crash of `BuildIndex` there extends that time until its next call. A further catalog state, in which writers claim `""` and read the zero text, would close it. It has not been tried.
+That alone left a duplicate possible: until the fence, a writer with the earlier catalog can claim `""` after another has claimed the zero text. So such a claim is refused until the catalog has `is_fenced` in the conversion.
 
-**Test.** `TestConversionKeepsValuesUnique` failed before. `TestConversionKeepsValuesUniqueBeforeItsFence` is expected to fail.
+**Test.** `TestConversionKeepsValuesUnique` and `TestConversionKeepsValuesUniqueBeforeItsFence` failed before.
 
-**Cost.** Only during the conversion: 2^n - 1 further reads for a new unique value with n zero texts. Not timed.
+**Cost.** While the fence is raised, or after a crash there until the next `BuildIndex`, a write that claims a unique zero text gets `ErrIndexNotReady`. During the conversion, a claim with n zero texts reads 2^n - 1 further keys. Not timed.

@@ -70,6 +70,7 @@ func TestConversionKeepsValuesUnique(t *testing.T) {
 		requireSuccess(t, insertStage(key, value))
 	}
 	editFirstIndex(t, db, startConversion)
+	editFirstIndex(t, db, func(index *catalog.StoredIndex) { index.Conversion.IsFenced = true })
 	for _, value := range values {
 		requireError(t, insertStage(10, value), ledger.ErrKeyExists)
 	}
@@ -85,17 +86,16 @@ func TestConversionKeepsValuesUnique(t *testing.T) {
 
 func TestConversionKeepsValuesUniqueBeforeItsFence(t *testing.T) {
 	runDeployment(t, 2, func(t *testing.T, d deployment) {
-		bug, db, tasks := knownbug.ExpectFailure(t, "conversion-admits-duplicate"), d.openDatabase(), table.NewTable[int, rankedTask]("tasks")
-		requireSuccess(t, table.DeclareUniqueIndex[string](tasks, "rank", table.OnField("Rank")).BuildIndex(t.Context(), db, table.BuildOptions{}))
+		db, tasks := d.openDatabase(), table.NewTable[int, rankedTask]("tasks")
+		byRank := table.DeclareUniqueIndex[string](tasks, "rank", table.OnField("Rank"))
+		requireSuccess(t, byRank.BuildIndex(t.Context(), db, table.BuildOptions{}))
 		startConversion, staleWriter := removeZeroTexts(t, db), d.openDatabase()
 		requireResult(tasks.ListIndexes(t.Context(), staleWriter))(t)
 		editFirstIndex(t, db, startConversion)
-		requireSuccess(t, insertZeroValue(t, db, tasks, 1))
-		if err := insertZeroValue(t, staleWriter, tasks, 2); err == nil {
-			bug.Errorf("the second record with the rank \"low\" has committed, expected ErrKeyExists")
-		} else {
-			requireError(t, err, ledger.ErrKeyExists)
-		}
+		requireError(t, insertZeroValue(t, db, tasks, 1), table.ErrIndexNotReady)
+		requireSuccess(t, insertZeroValue(t, staleWriter, tasks, 2))
+		requireSuccess(t, byRank.BuildIndex(t.Context(), d.openDatabase(), table.BuildOptions{}))
+		requireError(t, insertZeroValue(t, db, tasks, 1), ledger.ErrKeyExists)
 	})
 }
 

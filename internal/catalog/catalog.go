@@ -105,6 +105,8 @@ type StoredIndex struct {
 type IndexConversion struct {
 	Definition string `json:"definition"`
 	Version    uint64 `json:"version"`
+	// IsFenced is set in a unique index that gets its zero texts, once no writer with the former definition can commit.
+	IsFenced bool `json:"is_fenced,omitempty"`
 }
 
 // HasStateOf reports whether x, which may be nil, is the same index as other and in the same state.

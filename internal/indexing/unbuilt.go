@@ -87,6 +87,9 @@ func (s *RunState) checkFormerValues(entry catalog.IndexEntry, oldOwners map[str
 		return nil
 	}
 	for _, value := range entry.Index.Fields.ListFormerValues(entry.Value) {
+		if err := s.requireFencedConversion(entry.Index); err != nil {
+			return err
+		}
 		key := entry.Index.Prefix + value
 		if _, isReplaced := oldOwners[key]; isReplaced {
 			continue
@@ -100,4 +103,16 @@ func (s *RunState) checkFormerValues(entry catalog.IndexEntry, oldOwners map[str
 		}
 	}
 	return nil
+}
+
+// requireFencedConversion fails while a writer with the former definition of index can commit. It would not see an entry with a zero text.
+func (s *RunState) requireFencedConversion(index *catalog.BoundIndex) error {
+	if index.Stored.Conversion.IsFenced {
+		return nil
+	}
+	table, err := s.LoadStoredTable(index.Table)
+	if err == nil && table.FindIndex(index.Name).HasStateOf(index.Stored) {
+		return index.NewNotReadyError("cannot check a zero value at the start of its conversion; repeat the write, and repeat BuildIndex if it was interrupted")
+	}
+	return err
 }

@@ -66,6 +66,14 @@ func AddZeroTexts(ctx context.Context, e *engine.Engine, d *catalog.IndexDeclara
 	if err := settleIntents(ctx, e, d.Table.GetAllKeys()); err != nil {
 		return err
 	}
+	if index.IsUnique && !index.Stored.Conversion.IsFenced {
+		fenced := *index.Stored
+		fenced.Conversion.IsFenced = true
+		if _, err := storeNextState(ctx, index, e, fenced); err != nil {
+			return err
+		}
+		return AddZeroTexts(ctx, e, d, options) // A concurrent call may have changed the index.
+	}
 	if err := rewriteAffectedRecords(ctx, e, index); err != nil {
 		return err
 	}
