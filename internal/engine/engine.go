@@ -192,7 +192,11 @@ func (e *Engine) runAdmitted(ctx context.Context, name string, getGroupName func
 	}
 	defer e.resolver.Overload.FinishCall(admittedAt)
 	background.GrowStack[[20 << 10]byte]() // A call that still waits for admission keeps its small stack.
-	return markRetryable(ctx, run(storeio.MarkStart(ctx)))
+	err = markRetryable(ctx, run(storeio.MarkStart(ctx)))
+	if priority == overload.PriorityNewCommit && errors.Is(err, failure.ErrRetryable) {
+		e.resolver.Store.RecordFailedCommit()
+	}
+	return err
 }
 
 // RunUnboundedOperation runs a scan or a feed. It has no default timeout, and Close ends it.

@@ -11,6 +11,7 @@ import (
 // Overlapping GETs of one head only save time. Their count in flight does not fall as the latency rises, so they keep a
 // store's queue full, at a level that looks like a slow store and at which commits time out. An instance therefore reduces them
 // for a while after each change of a high latency. A queue answers with another change, and a slow store does not. No call is refused.
+// A queue that outlasts the reduction shows no change, so a commit that fails at a high latency starts another.
 // See journal/bug-store-only-overload.md.
 const (
 	// Up to maxSpareLatencyRatio times its lowest median, or minSpareLatency, the store has capacity to spare.
@@ -32,6 +33,8 @@ type LatencyTrend struct {
 	level float64
 	// reduction is nil unless the median is high.
 	reduction atomic.Pointer[reduction]
+	// failedAt is the time of the last RecordFailure at a high median, or nil.
+	failedAt atomic.Pointer[time.Time]
 }
 
 type reduction struct {
@@ -71,9 +74,17 @@ func (t *LatencyTrend) AddSample(latency time.Duration) {
 	t.reduction.Store(&next)
 }
 
+// RecordFailure records that a commit has ended with a retryable error.
+func (t *LatencyTrend) RecordFailure() {
+	if t.reduction.Load() != nil {
+		t.failedAt.Store(new(time.Now()))
+	}
+}
+
 // GetSpareShare returns the part of its usual overlapping GETs that the instance sends.
 func (t *LatencyTrend) GetSpareShare() float64 {
-	if current := t.reduction.Load(); current != nil && time.Now().Before(current.endsAt) {
+	current, failedAt := t.reduction.Load(), t.failedAt.Load()
+	if current != nil && (time.Now().Before(current.endsAt) || failedAt != nil && time.Since(*failedAt) < probeTime) {
 		return current.share
 	}
 	return 1

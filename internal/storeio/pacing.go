@@ -17,6 +17,9 @@ func (c *Client) IsCongested(name string) bool { return c.Overload.Objects.GetIn
 // GetSpareShare returns the part of its usual overlapping GETs that the instance sends.
 func (c *Client) GetSpareShare() float64 { return c.getLatency.trend.GetSpareShare() }
 
+// RecordFailedCommit tells GetSpareShare that a commit has ended with a retryable error.
+func (c *Client) RecordFailedCommit() { c.getLatency.trend.RecordFailure() }
+
 // maySpeculate reports whether a request for name that only saves time is worth its load.
 func (c *Client) maySpeculate(name string) bool {
 	return !c.Overload.IsOverloaded() && !c.IsCongested(name)
