@@ -56,7 +56,7 @@ func TestStoredFormatsAreReadable(t *testing.T) {
 	if *writesFixture {
 		synctest.Test(t, writeFixture)
 	}
-	for version := 1; version <= codec.Format3; version++ {
+	for version := 1; version <= codec.FormatVersion; version++ {
 		synctest.Test(t, func(t *testing.T) { checkFixture(t, version) })
 	}
 }
