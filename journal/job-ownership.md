@@ -61,3 +61,6 @@ It does not inject lost requests, peers or clock offsets, which `TestTenants` an
 
 Its first stop points were uniform, and 153 jobs completed for 29 that were canceled. It now passes the calls before a job's start in strides.
 One alarm was the model's fault: a call that is paused before the PUT of its start has already chosen its cutoff. Four were real: a [return marker](bug-consumer-misses-returned-events.md) that a listing missed, none behind an event of which a trim had left only the deletion, a completed import that returned the timeout of closing its instance, and a `DeleteRangeInBatches` that told no job because the import had yet to create its table.
+
+Seeds 200,000 to 219,999 pass, without the later change for `MaxAge`, which the model lacks. On version 0.5, 869 of the seeds 1 to 8,000 fail. They include a resumed import that replaces a later commit, a restore that ignores a
+range deletion or returns a canceled import's idempotency record, and once a cancellation that deletes later records. None showed a cancellation that deletes a completed import or undoes `DeleteRangeInBatches`: only scripted tests cover those.
