@@ -141,6 +141,15 @@ func TestMailboxesCloseAfterCutAndErasureEmptiesThem(t *testing.T) {
 		f.stopLoops()
 		f.requireErasure(func() error { return f.erasePrefix("a/erased") })
 	})
+	// A later call may replace the secret in its slot, so this fleet makes none.
+	runCutScenario(t, func(f *cutFleet) {
+		f.caller.commitValues("a/erased=secret")
+		f.caller.requireEvent("owner:mailbox_call")
+		f.stopLoops()
+		f.setCut(false)
+		time.Sleep(10 * time.Second)
+		f.requireErasure(func() error { return f.erasePrefix("a/erased") })
+	})
 }
 
 // The eraser would lose every race for a reply object.
