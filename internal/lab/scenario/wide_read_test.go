@@ -127,7 +127,9 @@ func TestWideReadBesideOneBusyPartitionNeedsNoWriteAccess(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := newLoadedCluster(t, widePartitionCount)
 		defer c.startCyclingWriters(10, 1)()
-		requireNoError(t, c.readWithoutWriteAccess())
+		for range 10 { // One read may fall between two commits by chance.
+			requireNoError(t, c.readWithoutWriteAccess())
+		}
 	})
 }
 
