@@ -16,3 +16,6 @@ In an independent test, 400 instances with a timeout of 1 s delayed unrelated co
 
 The same finder showed that the waiter case of `TestTimedOutSnapshotIsRetryableAndLeavesNoRound` passed without the cleanup: the batch's leader was another
 snapshot, which ended the same shared round. The leader now ends no round. Both roles run with an own and a shared round, and all four cases fail without the cleanup.
+
+**Open: a rare timeout remains.** `TestSharedRoundsLeaveTimeBeforeDeadline` fails 3 of 300 runs, and 3 of 600 on version 0.5. The slow reader has then waited for the store for
+about 5 s of its 12 s. The cause has not been traced. `selectRoundGroup` is the first suspect, because the wait for a group's end ignores the deadline.
