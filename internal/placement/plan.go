@@ -68,7 +68,7 @@ func (u *plannedUnit) isBusyHead() bool { return u.IsHead() && u.load >= busyLoa
 // A member gains or loses at most one busy unit per round, except from a failure or if it is crowded.
 func PlanAssignment(table *Table, getHealth HealthFunc, snapshot *Snapshot, mayBalance bool) *Assignment {
 	p := newPlanner(table, snapshot)
-	p.reassignUnits(p.addUnits(snapshot.Loads, getHealth, mayBalance), getHealth)
+	p.reassignUnits(p.addUnits(snapshot, getHealth, mayBalance), getHealth)
 	if mayBalance {
 		p.balanceLoad()
 	}
@@ -131,7 +131,7 @@ func (w *worker) getCost(unitLoad float64) float64 {
 }
 
 // isSlowFor reports whether unit should leave w for a faster member, even if w has no other. A head may be the cause of its owner's lag.
-func (w *worker) isSlowFor(unit *plannedUnit) bool {
+func (w *MemberState) isSlowFor(unit *plannedUnit) bool {
 	return w.IsSlowOwner && unit.isBusyHead() || w.IsSlow && unit.load >= busyLoad && (!unit.IsHead() || w.IsOnSlowHost)
 }
 
@@ -148,13 +148,10 @@ func (p *planner) findServer(unit uint64, getHealth HealthFunc) *worker {
 
 // addUnits gives the workers their assigned units, and with addsNewUnits those that they serve by the hash.
 // It returns the new replicas, and the units of unfit or leaving members.
-func (p *planner) addUnits(loads []UnitLoad, getHealth HealthFunc, addsNewUnits bool) (orphans []*plannedUnit) {
+func (p *planner) addUnits(snapshot *Snapshot, getHealth HealthFunc, addsNewUnits bool) (orphans []*plannedUnit) {
 	for _, assigned := range p.table.Units {
-		unit, w := &plannedUnit{Unit: assigned}, p.workersByID[assigned.Member]
-		index, hasLoad := slices.BinarySearchFunc(loads, UnitLoad{Unit: unit.ID}, compareUnitLoads)
-		if hasLoad {
-			unit.load = loads[index].Load
-		}
+		load, hasLoad := snapshot.findLoad(assigned.ID)
+		unit, w := &plannedUnit{assigned, load}, p.workersByID[assigned.Member]
 		switch {
 		case (w == nil || w.Health != Healthy) && !hasLoad && !unit.IsHead():
 			continue // Its callers use the hash already.
@@ -175,7 +172,7 @@ func (p *planner) addUnits(loads []UnitLoad, getHealth HealthFunc, addsNewUnits 
 		}
 		return getHealth(id)
 	}
-	for _, load := range loads {
+	for _, load := range snapshot.Loads {
 		if _, isAssigned := p.table.FindUnit(load.Unit); isAssigned || !addsNewUnits || load.Load < minAssignedLoad || len(p.units) >= maxUnitCount {
 			continue
 		}

@@ -30,6 +30,7 @@ type MemberState struct {
 	Observation
 	// IsReporting means that the member has a recent report. The fields below are set only then.
 	IsReporting bool
+	MeanLag     time.Duration
 	// IsBusy means that it waits much longer for a CPU than its peers do. IsReady means that it may get further units.
 	IsBusy, IsReady bool
 	// IsLeaving means that it is about to close, and serves its units until they have moved.
@@ -56,6 +57,13 @@ type Snapshot struct {
 	Loads []UnitLoad
 	// Staying has the units that have moved too recently to leave a slow owner.
 	Staying map[uint64]bool
+}
+
+func (s *Snapshot) findLoad(unit uint64) (load float64, isFound bool) {
+	if index, isFound := slices.BinarySearchFunc(s.Loads, UnitLoad{Unit: unit}, compareUnitLoads); isFound {
+		return s.Loads[index].Load, true
+	}
+	return 0, false
 }
 
 // HasQuorum reports whether enough workers report to this coordinator. Otherwise it may be the one that is cut off.
@@ -142,7 +150,7 @@ func (t *Tracker) TakeSnapshot(observations []Observation, minLag time.Duration,
 			state.IsReporting, state.StartedAt, state.IsLeaving = member.reportedAt.After(expiredAt), member.startedAt, member.isLeaving
 			if state.IsReporting {
 				reports[index], state.IsBusy = member.report, isLagging(member.report.MeanLag, medianLag, minLag)
-				state.HasSpareCPU = member.report.MeanLag < minLag
+				state.MeanLag, state.HasSpareCPU = member.report.MeanLag, member.report.MeanLag < minLag
 			}
 			member.isUnhealthy = state.Health != Healthy
 			isFit := state.Health == Healthy && !state.IsBusy

@@ -112,6 +112,7 @@ const (
 	PeerCPULimited
 	PeerProbed
 	PeerUnitMoved
+	PeerLagTime
 	PeerBytesSent
 	PeerBytesReceived
 	BackgroundFailed
@@ -149,7 +150,7 @@ var counterNames = [counterCount]string{
 	PeerCallSucceeded: "peer.calls:succeeded", PeerCallFailed: "peer.calls:failed",
 	PeerCallUnavailable: "peer.calls:unavailable", PeerCallOverloaded: "peer.calls:overloaded",
 	PeerPinged: "peer.health:pinged", PeerUnreachable: "peer.health:unreachable", PeerResigned: "peer.health:resigned", PeerCPULimited: "peer.health:starved",
-	PeerProbed: "peer.health:probed", PeerUnitMoved: "peer.health:moved",
+	PeerProbed: "peer.health:probed", PeerUnitMoved: "peer.health:moved", PeerLagTime: "peer.time:lag",
 	PeerBytesSent: "peer.io:sent", PeerBytesReceived: "peer.io:received",
 	BackgroundFailed: "background:failed",
 }
@@ -173,6 +174,7 @@ var metricMetadata = map[string]struct{ unit, description string }{
 	"replica":        {"{event}", "Work of read replicas, hedged reads, and changes of slices."},
 	"peer.calls":     {"{call}", "Calls to owners, by outcome."},
 	"peer.health":    {"{event}", "Pings, probes of the store, peers found unreachable, and work given up or moved."},
+	"peer.time":      {"us", "Grows each second by the mean time that work has waited for a CPU."},
 	"peer.io":        {"By", "Size of the messages exchanged with other instances."},
 	"background":     {"{task}", "Background tasks that failed."},
 }

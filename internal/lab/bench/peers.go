@@ -2,6 +2,7 @@ package bench
 
 import (
 	"context"
+	"log/slog"
 	"math"
 	"time"
 
@@ -13,6 +14,7 @@ func (s *server) configurePeers(settings *config.Config) {
 	if s.settings.PeerHost != "" {
 		peers, err := s.host.listenForPeers(s.settings.PeerHost)
 		settings.Peers, settings.OptionError = faultyTransport{peers, &s.store.faults}, err
+		settings.Logger = slog.New(moveHandler{settings.Logger.Handler(), &s.moves})
 		if err == nil {
 			s.peerAddress = peers.GetEndpoint().Address
 		}

@@ -116,6 +116,7 @@ type instanceStatus struct {
 	PeakRSSBytes int64
 	// PeerReadGetCount counts the GETs for the reads of other instances.
 	PeerReadGetCount int64
+	Moves            []report.Move
 }
 
 // host is the process or simulation that contains a server.
@@ -142,6 +143,7 @@ type server struct {
 
 	getGeneratedSchema func() *generatedSchema
 	shortLived         shortLivedHandles
+	moves              moveLog
 	// feedsByCursor has the results of each open feed, by the cursor of its last batch.
 	feedsByCursor sync.Map
 }
@@ -243,6 +245,7 @@ type statusOperation struct{}
 func (statusOperation) executeOperation(_ context.Context, s *server, response *Response) error {
 	stats := s.db.GetStats()
 	response.Status = &instanceStatus{PeerAddress: s.peerAddress, IsCombiner: stats.IsCombiner, Counters: engine.UnwrapHandle(s.db).GetResolver().Telemetry.GetCounters(), Requests: s.store.getCounts(), PeerReadGetCount: s.store.peerReadGetCount.Load()}
+	s.moves.completeStatus(response.Status)
 	response.Status.CPUSeconds, response.Status.PeakRSSBytes = s.host.getResourceUsage()
 	return nil
 }

@@ -33,7 +33,8 @@ func (s snapshot) measurePeriod(earlier snapshot, machineIndex int) *report.Peri
 		if status == previous {
 			continue // The instance has exited before the period.
 		}
-		usage := &report.InstanceUsage{CPUSeconds: status.CPUSeconds - previous.CPUSeconds, PeakRSSMiB: float64(status.PeakRSSBytes >> 20), Counters: map[string]float64{}}
+		period.Moves = append(period.Moves, status.Moves[min(len(previous.Moves), len(status.Moves)):]...)
+		usage := &report.InstanceUsage{Machine: strconv.Itoa(machineIndex), CPUSeconds: status.CPUSeconds - previous.CPUSeconds, PeakRSSMiB: float64(status.PeakRSSBytes >> 20), Counters: map[string]float64{}}
 		for name, count := range status.Counters {
 			if count > previous.Counters[name] {
 				usage.Counters[name] = float64(count - previous.Counters[name])

@@ -55,10 +55,16 @@ func NewNetwork(seed uint64, conditions Conditions) *Network {
 }
 
 // AddNode returns the transport for one instance.
-func (n *Network) AddNode() *Node {
+func (n *Network) AddNode() *Node { return n.AddNodeOnHost("") }
+
+// AddNodeOnHost is AddNode for an instance whose address names host, unless that is empty.
+func (n *Network) AddNodeOnHost(host string) *Node {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	address := fmt.Sprintf("node-%d", len(n.nodes))
+	if host != "" {
+		address = fmt.Sprintf("%s:%d", host, len(n.nodes))
+	}
 	node := &Node{network: n, endpoint: transport.Endpoint{Address: address, Key: sha256.Sum256([]byte(address))}}
 	node.lifetime, node.kill = context.WithCancel(context.Background())
 	n.nodes[address] = node

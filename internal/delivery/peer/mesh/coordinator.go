@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/nuvola-fleet/ledger/internal/base/background"
-	"github.com/nuvola-fleet/ledger/internal/base/telemetry"
 	"github.com/nuvola-fleet/ledger/internal/format/codec"
 	"github.com/nuvola-fleet/ledger/internal/placement"
 	"github.com/nuvola-fleet/ledger/internal/policy"
@@ -217,7 +216,7 @@ func (r *coordinatorRun) updateAssignment(ctx context.Context, snapshot *placeme
 			return err
 		}
 		moved, _ := table.ListMoves(next)
-		r.Telemetry.AddCount(telemetry.PeerUnitMoved, len(moved))
+		r.logMoves(ctx, snapshot.ExplainMoves(table.Assignment, next))
 		r.mutex.Lock()
 		r.tracker.RecordMoves(moved, time.Now())
 		r.mutex.Unlock()

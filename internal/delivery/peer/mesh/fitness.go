@@ -5,7 +5,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/nuvola-fleet/ledger/internal/base/background"
 	"github.com/nuvola-fleet/ledger/internal/base/telemetry"
 	"github.com/nuvola-fleet/ledger/internal/placement"
 	"github.com/nuvola-fleet/ledger/internal/policy"
@@ -42,8 +41,13 @@ type fitnessMonitor struct {
 }
 
 func (f *fitnessMonitor) monitorFitness(ctx context.Context) {
-	for background.SleepFor(ctx, policy.FitnessCheckInterval) == nil && !f.Tasks.IsDraining() {
+	for {
+		pause := f.Settings.MeasureLag(ctx, policy.FitnessCheckInterval)
+		if ctx.Err() != nil || f.Tasks.IsDraining() {
+			return
+		}
 		f.work.meter.RecordLag(f.getLag())
+		f.Telemetry.AddCount(telemetry.PeerLagTime, int(float64(f.getLag().Microseconds())*policy.FitnessCheckInterval.Seconds()+float64(pause.Microseconds())/2*pause.Seconds()))
 		f.checkCPU()
 		f.checkStore(ctx)
 	}

@@ -23,8 +23,10 @@ func TestSlowestOperationsOfAllMachinesAreAttributed(t *testing.T) {
 			recorder.RecordSample(Sample{Name: "publish", MachineIndex: machineIndex, Latency: step.Duration + 5*time.Millisecond, Steps: []telemetry.Step{step}})
 		}
 		recorder.RecordPhaseTotals(0, &Period{
-			Instances: map[string]*InstanceUsage{[]string{"fast", "slow"}[machineIndex]: {CPUSeconds: float64(6 + 24*machineIndex)}},
-			Machines:  map[string]*MachineUsage{[]string{"0", "1"}[machineIndex]: {TotalTime: 400, StolenTime: float64(100 * machineIndex)}},
+			Instances: map[string]*InstanceUsage{[]string{"fast", "slow"}[machineIndex]: {
+				CPUSeconds: float64(6 + 24*machineIndex), Machine: []string{"0", "1"}[machineIndex], Counters: map[string]float64{lagCounter: 120_000},
+			}},
+			Machines: map[string]*MachineUsage{[]string{"0", "1"}[machineIndex]: {TotalTime: 400, StolenTime: float64(100 * machineIndex)}},
 		})
 		merged.AddMeasurements(recorder.GetMeasurements())
 	}
@@ -40,5 +42,8 @@ func TestSlowestOperationsOfAllMachinesAreAttributed(t *testing.T) {
 	}
 	if busiest, machine := result.Usage.BusiestInstances[0], result.Usage.Machines[0]; busiest.Name != "slow" || busiest.CPUPercent != 50 || machine.StolenPercent != 25 {
 		t.Errorf("busiest=%+v machine=%+v, expected slow at 50%% and 25%% stolen", busiest, machine)
+	}
+	if members := result.Usage.SlowestMembers; len(members) != 1 || members[0].Name != "slow" || members[0].LagMs != 2 || members[0].StolenPercent != 25 {
+		t.Errorf("slowestMembers=%+v, expected slow with a lag of 2 ms and 25%% stolen", members)
 	}
 }

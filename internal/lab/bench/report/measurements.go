@@ -61,6 +61,7 @@ type Period struct {
 	PeakRSSBytes int64
 	Instances    map[string]*InstanceUsage
 	Machines     map[string]*MachineUsage
+	Moves        []Move
 }
 
 // Measurements is the mergeable result of one or more machines.

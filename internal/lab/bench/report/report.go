@@ -188,7 +188,7 @@ func (r *Report) summarizePeriod(p *Period, targets []Target) {
 		Operations:   map[string]Operation{},
 		GeneratorLag: p.Lag.getQuantiles(), FirstRead: p.FirstRead.getQuantiles(),
 		PeakRSSMiB: computeRatio(float64(p.PeakRSSBytes), 1<<20),
-		Totals:     p.Sums, Counters: addValues(nil, p.Counters), OrgRanks: p.summarizeRanks(), Usage: p.summarizeUsage(r.DurationSeconds),
+		Totals:     p.Sums, Counters: addValues(nil, p.Counters), OrgRanks: p.summarizeRanks(),
 	}
 	r.USDPerMonth = math.Round(monthlyCommitMillions*r.USDPerMillionCommits + monthlyReadMillions*r.USDPerMillionReads)
 	if r.Workload == "watch" {
@@ -208,6 +208,7 @@ func (r *Report) summarizePeriod(p *Period, targets []Target) {
 		r.Operations[name] = operation
 		operationCount += operation.Count
 	}
+	r.Usage = p.summarizeUsage(r.DurationSeconds, r.Operations)
 	r.CPUMicroseconds = computeRatio(p.Sums[SumInstanceCPUSeconds]*1e6, float64(operationCount))
 	r.period = p
 	for _, target := range targets {
