@@ -26,6 +26,14 @@ func MayShed(ctx context.Context) bool {
 	return hasDeadline && priority > PriorityWait && priority < PriorityMaintenance
 }
 
+// GetShedTimeout returns how long the operation with ctx may wait for room. That is unlimited in practice unless MayShed.
+func GetShedTimeout(ctx context.Context) time.Duration {
+	if deadline, _ := ctx.Deadline(); MayShed(ctx) {
+		return getMaxWait(time.Until(deadline))
+	}
+	return time.Hour
+}
+
 // Backoff paces the tries of one call that a peer refuses. The zero value is ready for use.
 type Backoff struct {
 	retryCount int

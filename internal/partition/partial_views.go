@@ -77,7 +77,15 @@ func (m *Manager) loadView(ctx context.Context, start string, needed demand) (*V
 			return view, err
 		}
 		m.Telemetry.CountEvent(telemetry.OwnerBypassed)
-		if view, err := m.bypassOwner(ctx, start, needed.Freshness); view != nil || err != nil {
+		view, err := m.bypassOwner(ctx, start, needed.Freshness)
+		if isOverBudget := view == nil && (err == nil || errors.Is(err, overload.ErrShed)); isOverBudget && m.Peers.Mesh.IsIsolated() {
+			if m.Peers.Mesh.WaitUntilReconnected(ctx, overload.GetShedTimeout(ctx)) {
+				continue
+			} else if err != nil {
+				m.Overload.Reads.RecordRefusal()
+			}
+		}
+		if view != nil || err != nil {
 			return view, err
 		}
 	}
@@ -102,9 +110,6 @@ func (m *Manager) bypassOwner(ctx context.Context, start string, freshness Fresh
 		}
 	}
 	if isReserved, err := m.Overload.ReserveFallback(ctx, m.Peers.Mesh.GetRosterSize(), expectedSize); !isReserved {
-		if errors.Is(err, overload.ErrShed) && m.Peers.Mesh.IsIsolated() {
-			m.Overload.Reads.RecordRefusal()
-		}
 		return nil, err
 	}
 	defer m.Overload.ReleaseFallback(ctx, expectedSize)

@@ -1,15 +1,19 @@
 package mesh
 
 import (
+	"context"
 	"sync/atomic"
 	"time"
 
+	"github.com/nuvola-fleet/ledger/internal/base/background"
 	"github.com/nuvola-fleet/ledger/internal/policy"
 )
 
 // isolation detects that this instance reaches no member, so that its calls need not try them one by one.
 type isolation struct {
 	period atomic.Pointer[isolatedPeriod]
+	// flappingUntil is policy.FlapMemory after the end of the last repeated isolation, or nil.
+	flappingUntil atomic.Pointer[time.Time]
 	// shouldPingCaller follows a timeout. An owner makes few calls, so only its callers can show that its network works.
 	shouldPingCaller atomic.Bool
 
@@ -21,12 +25,15 @@ type isolation struct {
 }
 
 // isolatedPeriod may start in the future. endsAt is zero until a member replies.
-type isolatedPeriod struct {
-	startsAt, endsAt time.Time
-	isFlapping       bool
+type isolatedPeriod struct{ startsAt, endsAt time.Time }
+
+// isRepeatedLocked reports whether period, which has no endsAt, follows the previous one within policy.FlapMemory.
+func (i *isolation) isRepeatedLocked(period *isolatedPeriod) bool {
+	return period.startsAt.Sub(i.reconnectedAt) < policy.FlapMemory
 }
 
 func (i *isolation) resetIsolation() {
+	i.flappingUntil.Store(nil)
 	if i.lostCount = 0; i.period.Swap(nil) != nil {
 		i.reconnectedAt = time.Now()
 	}
@@ -43,8 +50,8 @@ func (t *Topology) getIsolatedTime() time.Duration {
 // isFlapping reports whether this instance has been isolated repeatedly. It then counts as degraded.
 // The coordinator cannot be relied on to notice that, as it may be this instance.
 func (t *Topology) isFlapping() bool {
-	period := t.isolation.period.Load()
-	return period != nil && period.isFlapping && t.IsIsolated()
+	flappingUntil := t.isolation.flappingUntil.Load()
+	return flappingUntil != nil && time.Since(*flappingUntil) < t.getIsolatedTime()
 }
 
 // IsIsolated reports whether this instance reaches no other member.
@@ -61,7 +68,7 @@ func (t *peerTable) recordTimeoutLocked() (isFirst bool) {
 		i.firstLostAt = time.Now()
 	}
 	if t.IsIsolated() { // It sends few messages then, so one timeout has to suffice.
-		i.period.Store(&isolatedPeriod{startsAt: i.firstLostAt, isFlapping: t.isFlapping()})
+		i.period.Store(&isolatedPeriod{startsAt: i.firstLostAt})
 	} else if i.lostCount == policy.ProbedPeerCount {
 		i.period.Store(&isolatedPeriod{startsAt: i.firstLostAt.Add(t.store.GetDelay(policy.PeerSilenceTimeout))})
 	}
@@ -80,13 +87,39 @@ func (t *peerTable) endIsolationLocked() {
 		i.period.Store(nil)
 	case period.endsAt.IsZero():
 		t.forgetFailuresLocked(i.firstLostAt)
-		if period.startsAt.Sub(i.reconnectedAt) < policy.FlapMemory {
-			i.period.Store(&isolatedPeriod{period.startsAt, now.Add(policy.FlapMemory), true})
+		if i.isRepeatedLocked(period) {
+			i.flappingUntil.Store(new(now.Add(policy.FlapMemory)))
+			i.period.Store(&isolatedPeriod{period.startsAt, now.Add(policy.FlapMemory)})
 		} else {
 			i.period.Store(nil)
 		}
 		i.reconnectedAt = now
 	}
+}
+
+// WaitUntilReconnected is for a call that the store cannot serve in place of the members. If the network of this isolated instance
+// flaps, it waits up to timeout for a reply, and then ends the isolation at once. It reports whether the members can be called again.
+func (m *Mesh) WaitUntilReconnected(ctx context.Context, timeout time.Duration) bool {
+	for deadline := time.Now().Add(timeout); ; {
+		isConnected, isFlapping := m.table.resumePeerCalls()
+		if isConnected || !isFlapping || time.Until(deadline) < policy.MinPingTimeout || background.SleepFor(ctx, policy.MinPingTimeout) != nil {
+			return isConnected
+		}
+	}
+}
+
+// resumePeerCalls ends an isolation that only endIsolationLocked has extended. Without isConnected, isFlapping means that a reply is likely soon.
+func (t *peerTable) resumePeerCalls() (isConnected, isFlapping bool) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	period := t.isolation.period.Load()
+	if period != nil && !period.endsAt.IsZero() {
+		t.isolation.period.Store(nil)
+	}
+	if !t.IsIsolated() {
+		return true, false
+	}
+	return false, t.isolation.isRepeatedLocked(period) && t.getIsolatedTime() < policy.FlapMemory
 }
 
 // forgetFailuresLocked treats the members that have become unreachable since the start of this instance's own
