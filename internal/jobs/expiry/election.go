@@ -45,7 +45,8 @@ type electionState struct {
 	// followerMicros sums, over the probes since probeCount was sumStartCount, the time since the follower's previous counted probe.
 	// It so grows at the rate of the count of followers that exist at once. Version 0.5 drops it, which restarts the sum.
 	followerMicros, sumStartCount uint64
-	// isProvisional means that the leader has just started and has sent no heartbeat. It may be a short-lived process.
+	// isProvisional means that the leader has sent no heartbeat, and has just started or has failed its last pass.
+	// It may be a short-lived process, or unable to delete.
 	isProvisional bool
 }
 
@@ -66,6 +67,8 @@ type candidate struct {
 	probedAt, heartbeatSeenAt time.Time
 	// countedAt is the time up to which followerMicros includes this follower.
 	countedAt, declaredAt time.Time
+	// hasFailed means that a pass has failed, and that no probe has found a working leader since.
+	hasFailed bool
 }
 
 // declaredIndexes has the names of the objects of the instance's candidates.
@@ -96,7 +99,7 @@ func (c *candidate) runUntilClosed(ctx context.Context) {
 		isLeader, err := c.probeLeader(ctx)
 		if isLeader {
 			err = c.runAsLeader(ctx)
-			c.countedAt = time.Now()
+			c.countedAt, c.hasFailed = time.Now(), err != nil
 		}
 		// After a failed pass, the lag grows until a probe finds that another instance works.
 		if err == nil {
@@ -159,16 +162,17 @@ func (c *candidate) getConfirmedMicros() int64 {
 }
 
 // probeLeader counts a probe, and reports whether the instance has replaced a leader that has resigned, looks dead or is provisional.
-// The first probe of a follower only reads, so short-lived processes do not compete with the others' PUTs.
+// The first probe of a follower only reads, unless the last heartbeat or takeover is older than leaderTimeout.
+// Short-lived processes so take over at most once in that time, and do not compete with the others' PUTs.
 func (c *candidate) probeLeader(ctx context.Context) (isLeader bool, err error) {
 	startedAt, isFirst := time.Now(), c.probedAt.IsZero()
-	isNew := startedAt.Sub(c.declaredAt) < leaderTimeout
+	isProvisional := c.hasFailed || startedAt.Sub(c.declaredAt) < leaderTimeout
 	state, isStored, err := c.updateState(ctx, func(state *electionState) bool {
 		now := c.getConfirmedMicros()
 		// The monotonic clock ends a heartbeat that is in the future by this instance's clocks.
 		isUnchanged := state.heartbeatMicros == c.probed.heartbeatMicros && time.Since(c.heartbeatSeenAt) > leaderTimeout
-		if state.leaderID == 0 || now-state.heartbeatMicros > leaderTimeout.Microseconds() || isUnchanged || state.isProvisional && !isNew {
-			state.leaderID, state.heartbeatMicros, state.isProvisional = c.id, now, isNew
+		if state.leaderID == 0 && !isFirst || now-state.heartbeatMicros > leaderTimeout.Microseconds() || isUnchanged || state.isProvisional && !isProvisional {
+			state.leaderID, state.heartbeatMicros, state.isProvisional = c.id, now, isProvisional
 		} else if isFirst {
 			return false
 		}
@@ -182,23 +186,33 @@ func (c *candidate) probeLeader(ctx context.Context) (isLeader bool, err error) 
 	if isStored {
 		c.countedAt = startedAt
 	}
-	switch {
-	case isFirst:
-	case !isStored: // Above the rate that one object takes, the count misses probes.
-		c.probeInterval *= 2
-	case state.probeCount > c.probed.probeCount:
-		fleetRate := float64(state.probeCount-c.probed.probeCount) / time.Since(c.probedAt).Seconds()
-		c.probeInterval = time.Duration(float64(c.probeInterval) * min(fleetRate*fleetProbeInterval.Seconds(), maxProbeIntervalGrowth))
-		if state.sumStartCount == c.probed.sumStartCount {
-			followerCount := float64(state.followerMicros-c.probed.followerMicros) / float64(max(time.Since(c.probedAt).Microseconds(), 1))
-			c.probeInterval = time.Duration(min(float64(c.probeInterval), followerCount*float64(fleetProbeInterval)))
-		}
+	if !isFirst {
+		c.adaptProbeInterval(state, isStored)
 	}
+	c.hasFailed = c.hasFailed && (state.leaderID == 0 || state.isProvisional)
 	if state.heartbeatMicros != c.probed.heartbeatMicros {
 		c.heartbeatSeenAt = time.Now()
 	}
-	c.probeInterval, c.probed, c.probedAt = min(max(c.probeInterval, fleetProbeInterval), maxProbeInterval), state, time.Now()
+	c.probed, c.probedAt = state, time.Now()
 	return state.leaderID == c.id, nil
+}
+
+// adaptProbeInterval scales the interval by the probes between c.probed and state. isStored is false if the last one has lost its PUT.
+func (c *candidate) adaptProbeInterval(state electionState, isStored bool) {
+	if state.probeCount <= c.probed.probeCount {
+		return
+	}
+	elapsed := max(time.Since(c.probedAt), time.Microsecond)
+	growth := float64(state.probeCount-c.probed.probeCount) * float64(fleetProbeInterval) / float64(elapsed)
+	interval := float64(c.probeInterval) * min(growth, maxProbeIntervalGrowth)
+	if !isStored && growth > maxProbeIntervalGrowth {
+		// Above the rate that one object takes, the sum misses followers. At a lower rate, a lost PUT is a coincidence.
+		interval = 2 * float64(c.probeInterval)
+	} else if state.sumStartCount == c.probed.sumStartCount {
+		followerCount := float64(state.followerMicros-c.probed.followerMicros) / float64(elapsed.Microseconds())
+		interval = min(interval, followerCount*float64(fleetProbeInterval))
+	}
+	c.probeInterval = min(max(time.Duration(interval), fleetProbeInterval), maxProbeInterval)
 }
 
 // runAsLeader runs passes until one fails, another instance takes over, or Close begins. Heartbeats
