@@ -115,7 +115,7 @@ func (d *driver) runLoad(ctx context.Context, w workload) error {
 	if err := d.pool.startSlots(ctx, slotCount, d.platform.startConcurrency); err != nil {
 		return err
 	}
-	d.reportStep("Started this machine's instances")
+	d.reportStep("Started this machine's instances%s", d.pool.describeStarts())
 	startTime, err := d.agreeOnStartTime(ctx)
 	if err != nil {
 		return err

@@ -45,6 +45,18 @@ type member struct {
 	isExitExpected atomic.Bool
 	// status is the newest one received, and is kept after the exit.
 	status atomic.Pointer[instanceStatus]
+	start  startProfile
+}
+
+// startProfile divides the time until the first answer of an instance.
+type startProfile struct {
+	openTime, readTime time.Duration
+	// getCount and roundTripCount are those of the first read.
+	getCount, roundTripCount int64
+}
+
+func (s startProfile) String() string {
+	return fmt.Sprintf("opened in %d ms and read in %d ms, with %d GETs in %d round trips", s.openTime.Milliseconds(), s.readTime.Milliseconds(), s.getCount, s.roundTripCount)
 }
 
 // slot is a position in the fleet. Requests wait while its instance is replaced.
@@ -113,12 +125,14 @@ func (p *pool) startMember(ctx context.Context) (*member, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := sendSetupRequest(ctx, started, firstReadOperation{p.getFirstKey()}); err != nil {
+	openTime := time.Since(startTime)
+	response, err := sendSetupRequest(ctx, started, firstReadOperation{p.getFirstKey()})
+	if err != nil {
 		started.killInstance()
 		return nil, err
 	}
 	p.recorder.RecordFirstRead(time.Since(startTime))
-	result := &member{instance: started}
+	result := &member{instance: started, start: startProfile{openTime, time.Since(startTime) - openTime, response.GetCount, response.RoundTripCount}}
 	result.status.Store(&instanceStatus{})
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
@@ -127,12 +141,22 @@ func (p *pool) startMember(ctx context.Context) (*member, error) {
 }
 
 // sendSetupRequest executes an operation that is part of an instance's start.
-func sendSetupRequest(ctx context.Context, target instance, o operation) error {
+func sendSetupRequest(ctx context.Context, target instance, o operation) (Response, error) {
 	response, err := target.sendRequest(ctx, Request{Operation: o, Timeout: startTimeout})
 	if err == nil && response.ErrorClass != "" {
-		return errors.New(response.ErrorText)
+		err = errors.New(response.ErrorText)
 	}
-	return err
+	return response, err
+}
+
+// describeStarts returns the profiles of the first and the last instance that have answered.
+func (p *pool) describeStarts() string {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if len(p.members) == 0 {
+		return ""
+	}
+	return fmt.Sprintf(". The first %v. The last %v", p.members[0].start, p.members[len(p.members)-1].start)
 }
 
 // superviseSlot replaces the slot's instance whenever it exits, until ctx ends.

@@ -88,7 +88,7 @@ func (l *processLauncher) startInstance(ctx context.Context, settings InstanceSe
 		_ = command.Wait() // The instance has printed the cause of a failure.
 	}()
 	open := openOperation{StoreURL: l.storeURL, ProfileDirectory: l.options.ProfileDirectory, Settings: settings, CombinerCPUCount: l.options.CombinerCPUCount}
-	if err := sendSetupRequest(ctx, process, open); err != nil {
+	if _, err := sendSetupRequest(ctx, process, open); err != nil {
 		process.killInstance()
 		return nil, err
 	}
