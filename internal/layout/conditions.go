@@ -57,11 +57,11 @@ func (c *Conditions) getCapacity(h *head.Head) capacity {
 	byteTarget := policy.ScaleRate(c.Settings.TargetDemand*head.DemandUnitSize, max(c.SlowRoundTrip, policy.ReferenceRoundTrip))
 	switch {
 	case c.HasOwners || h.Load.OwnerScore > 0:
-		return capacity{c.Settings.TargetDemand, c.Settings.TargetDemand, byteTarget}
+		return capacity{c.Settings.TargetDemand, c.Settings.TargetDemand, byteTarget, true}
 	case h.Load.ConflictScore > 0:
-		return capacity{c.Settings.SplitRate / splitRatio, policy.ScaleRate(racingDelayRate, c.SlowRoundTrip), byteTarget}
+		return capacity{c.Settings.SplitRate / splitRatio, policy.ScaleRate(racingDelayRate, c.SlowRoundTrip), byteTarget, false}
 	}
-	return capacity{math.Inf(1), c.Settings.TargetDemand, math.Inf(1)}
+	return capacity{math.Inf(1), c.Settings.TargetDemand, math.Inf(1), false}
 }
 
 // getThreshold returns the rate above which h should split.

@@ -34,9 +34,10 @@ type Operation struct {
 	// Sizes is nil, or has the bytes that the operation writes from each of Keys up to the next.
 	Sizes []int
 	// ReadKey, if set, is a key that a transaction only reads. It can divide the transaction, but is no load.
-	ReadKey     string
-	Rate        float64
-	MayConflict bool
+	ReadKey string
+	Rate    float64
+	// MayConflict means that it rewrites a key that it has read, and IsContended that another transaction has soon replaced that version.
+	MayConflict, IsContended bool
 }
 
 // getDemand returns the requests for which the operation counts in an owned head.
@@ -68,6 +69,8 @@ type capacity struct {
 	delayRate float64
 	// byteTarget is the highest bytes per second of a head in a good layout.
 	byteTarget float64
+	// hasOwner means that a rewrite loses no race for the head, and so waits only for the writers of its own keys.
+	hasOwner bool
 }
 
 // getDelay returns the round trips for which an operation waits at a head with rate. Each doubling of a high rate adds one.
@@ -201,7 +204,7 @@ func (p *plan) getOperationCost(index int, change join) float64 {
 		return operation.Rate * delay
 	}
 	cost := divisionCost
-	if operation.MayConflict || readPiece != nil {
+	if operation.IsContended || operation.MayConflict && !p.hasOwner || readPiece != nil {
 		cost = conflictCost
 	}
 	return operation.Rate * (delay + cost*math.Log2(float64(headCount)))

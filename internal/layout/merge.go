@@ -149,6 +149,7 @@ func sampleNeighbors(lower, upper *head.Head, rate float64) (operations []Operat
 	for _, part := range parts {
 		if whole := byID[part.id]; whole != nil {
 			whole.Keys, whole.Sizes, whole.MayConflict = slices.Concat(whole.Keys, part.Keys), slices.Concat(whole.Sizes, part.Sizes), whole.MayConflict || part.MayConflict
+			whole.IsContended = whole.IsContended || part.IsContended
 			whole.sampleKeys()
 		} else {
 			byID[part.id], transactions = part, append(transactions, part)

@@ -1,9 +1,11 @@
 package layout
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
+	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
 )
 
@@ -72,5 +74,28 @@ func TestNewHeadsUnderSteadyLoadNeverMerge(t *testing.T) {
 	for range 60 {
 		d.commitAtRate(int(1.3*d.Settings.TargetDemand), time.Second, d.drawKey)
 		d.requireMergeReason(NoMerge)
+	}
+}
+
+// A third of the transactions write both heads. Each in the lower head rewrites a key that it has read.
+func TestRewritesJoinOwnedHeadsOnlyIfTheirKeysAreContended(t *testing.T) {
+	for _, test := range []struct {
+		hasOwners, isContended bool
+		expected               MergeReason
+	}{{true, false, NoMerge}, {true, true, MergeForLatency}, {false, false, MergeForLatency}} {
+		t.Run(fmt.Sprintf("%+v", test), func(t *testing.T) {
+			d, count := newDatabase(t, test.hasOwners), 0
+			d.operation, d.hasRaces, d.getReadKey = head.OperationPut, false, func(key string) string { return key }
+			d.splitHead("kb")
+			d.commitAtRate(30, 8*time.Second, func() []string {
+				keys := []string{"ka0" + d.drawID(), "ka1" + d.drawID(), "kb" + d.drawID()}
+				if count++; test.isContended {
+					keys[0] = "ka0"
+				}
+				return [][]string{keys, keys[:2], keys[2:]}[count%3]
+			})
+			d.requireHeadCount(2, 2)
+			d.requireMergeReason(test.expected)
+		})
 	}
 }

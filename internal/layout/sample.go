@@ -12,6 +12,7 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
 	"github.com/nuvola-fleet/ledger/internal/format/tree"
+	"github.com/nuvola-fleet/ledger/internal/policy"
 )
 
 // The sample of a head's work is the versions in its buffers. Those are committed, so they include no
@@ -23,6 +24,8 @@ const (
 	maxSampledKeyCount = 8
 	// minLargeDemand is that of a request of 96 KiB.
 	minLargeDemand = 32
+	// A key is contended if a version lasts for less than maxContendedLifetime, which covers one divided transaction.
+	maxContendedLifetime = 4 * policy.ReferenceRoundTrip
 )
 
 // transaction is the Operation of a committed transaction in one head.
@@ -43,7 +46,10 @@ func sampleTransactions(h *head.Head) []*transaction {
 			byID[sampled.id] = sampled
 		}
 		sampled.Keys, sampled.Sizes = append(sampled.Keys, key), append(sampled.Sizes, len(key)+len(version.Value))
-		sampled.MayConflict = sampled.MayConflict || version.Flags&head.FlagReadModifyWrite != 0
+		if version.Flags&head.FlagReadModifyWrite != 0 {
+			sampled.MayConflict = true
+			sampled.IsContended = sampled.IsContended || version.EndTimestamp != 0 && version.EndTimestamp < version.Timestamp+uint64(maxContendedLifetime.Microseconds())
+		}
 	}
 	for index := range h.Live {
 		if version := &h.Live[index]; version.Revision > minRevision && version.Timestamp >= flushedTimestamp {

@@ -175,7 +175,7 @@ func (s splitter) listCapacities() []capacity {
 	}
 	var capacities []capacity
 	for limit := min(current.target, s.rate); len(capacities) == 0 || limit*MaxPieceCount >= s.rate; limit /= 2 {
-		capacities = append(capacities, capacity{limit, min(current.delayRate, limit), current.byteTarget})
+		capacities = append(capacities, capacity{limit, min(current.delayRate, limit), current.byteTarget, current.hasOwner})
 	}
 	return capacities
 }
