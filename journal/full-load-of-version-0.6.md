@@ -8,3 +8,39 @@ The fixes of the peer cuts, the bucket limit and the clock steps have run only i
 2. What does a busy owner compute, and do the slowest publishes follow the stolen CPU time of its machine?
 3. Do twice as many heads lower the p99 on the same trees, and what do they cost?
 4. After the changes that follow from those answers: how do version 0.5 and the new code compare on the same machines, and what gives way at twice the load?
+
+## The first run, at `1213537c`
+
+`fleet --scale 1 --peers --api table` with 2 billion records in format 4, on 120 clients of 4 cores and 72 storage nodes of 3. Twenty clients loaded the data: half had finished after 424 s, and the last after 610.
+The hosts withheld a median of 5% of a client's CPU time, a tenth of the clients lost over 25 to 35%, and the worst 51 to 65%. No run had a violation. Times are in ms, and each figure is one run.
+
+| Window | `publish` p50 / p99 / p99.9 | `poll` p99 | First read p99 | Per month |
+| --- | --- | --- | --- | --- |
+| 30 s with the profiler | 166 / 397 / 698 | 252 | 851 | $51,000 |
+| 15 s | 165 / 349 / 576 | 181 | 805 | $50,600 |
+
+**Why the last were last.** The guess had been stolen CPU time at owners. That is one of three causes.
+
+| Cause | Measurement |
+| --- | --- |
+| One org head that is too large for its flushes | 500 to 600 requests per second and 420 to 480 KB, against 300 and 130 KB in the others. Above 256 KiB it gets no copies of its PUTs. It made 11.5 revisions per second instead of 22, and had 164 of the slowest polls' 334 ms in the first window. Its machine lost under 16% |
+| Owners on slow machines | In the second window, the eight members with most of the slowest publishes' time had lost 34, 20, 6, 29, 24, 25, 7 and 8% |
+| Callers on slow machines | Three of 120 machines had 140 of the slowest publishes' 503 ms. Each has 0.83% of all calls, so two of them fill the slowest 1% wherever the heads are |
+
+A busy owner uses 40 to 48% of a core: 16% of that for store requests, 7% for compression, 5% for MD5 and 5% for garbage collection. System calls are 14% of the whole. No single function is worth a tenth.
+
+**The faults.**
+
+| Fault | Version 0.5 | `1213537c` | What the counters show |
+| --- | --- | --- | --- |
+| A third lose their peers | The others answer 68% of their publishes, the third 22%; 18% unknown | 94.3% and 93.8%; 1.1% unknown | Half of the others' publishes fail for 2 s. Their p99 is under 500 only after 17 s. The cut members' units move from the fourth second on |
+| All peer traffic is cut | 37%; 29% unknown | 65%; 10% unknown; 272 MiB | **The store is not the limit:** it refused nothing, and its nodes were a third idle. The org heads' owners used 110 to 124% of a core, for 1,100 to 1,800 GETs and 300 to 500 uncached nodes per second each |
+| A new bucket's limit | Polls fall to 78%; 11% of the publishes fail afterwards | 99.90% of the publishes, 96% of the polls; nothing afterwards | 60,000 pings and 3,000 hedged requests per second |
+| The store is five times slower | 0.2% fail | None fails | |
+| 5% flap | The others' p99 is 510 | **1,530** | Heads have two writers |
+| 5% pause every other second | Over 1,200 for 5 s | 2,900 at first, and under 500 after 7 s; 53 publishes fail | |
+| Clocks step by up to 3 s | Slow for 12 s after the step back | Still slow 12 s after the step back, at a p99 of 500 | |
+
+**Wrong guess.** The model of the peer cut had limited the storage nodes' bandwidth, and passed with 99.85%. It charged too little CPU time for a store request and had shallow trees, so it could not show the real limit.
+
+A third run halved `TargetDemand`. Its report was lost, so the third question stayed open.
