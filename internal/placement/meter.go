@@ -15,8 +15,10 @@ const (
 	readCost = 0.2
 	// minLoad is the load below which a unit is forgotten.
 	minLoad = 0.1
-	// maxLagSample keeps one long pause from dominating the mean.
+	// maxLagSample bounds a lasting lag, which differs widely by chance in an overload. Only pauses raise a mean above it.
 	maxLagSample = 50 * time.Millisecond
+	// maxPause bounds the time for which one pause counts against a member.
+	maxPause = 2 * time.Second
 )
 
 // UnitLoad is the work that one member does for one unit.
@@ -34,6 +36,8 @@ type Meter struct {
 	mutex          sync.Mutex
 	units          map[uint64]*meteredUnit
 	lag, writeTime movingMean
+	// reportedLag is the MeanLag of the last report.
+	reportedLag time.Duration
 }
 
 // movingMean weights its samples by their age.
@@ -57,16 +61,35 @@ type meteredUnit struct {
 // RecordWrite counts a write to the head whose unit is head.
 func (m *Meter) RecordWrite(head uint64) { m.addCost(head, head, 1) }
 
-// RecordLag adds a sample of the time that goroutines wait for a CPU.
-func (m *Meter) RecordLag(lag time.Duration) { m.addSample(&m.lag, min(lag, maxLagSample)) }
+// LagSample describes the time from one measurement of the lag to the next.
+type LagSample struct {
+	// Lag is how long goroutines waited for a CPU at its start. A timer of Interval then was late by Lateness.
+	Lag, Interval, Lateness time.Duration
+}
 
-// RecordWriteTime adds the duration of a completed write.
-func (m *Meter) RecordWriteTime(duration time.Duration) { m.addSample(&m.writeTime, duration) }
+// getPause returns the part of Lateness that Lag does not explain.
+func (s LagSample) getPause() time.Duration { return min(max(s.Lateness-lagRatio*s.Lag, 0), maxPause) }
 
-func (m *Meter) addSample(mean *movingMean, sample time.Duration) {
+// GetWaitTime returns the total wait of one request per second. One that arrives during a pause waits for half of it on average.
+func (s LagSample) GetWaitTime() time.Duration {
+	return time.Duration(float64(min(s.Lag, maxLagSample))*s.Interval.Seconds() + float64(s.getPause()/2)*s.getPause().Seconds())
+}
+
+// RecordLag weights sample by its duration. It reports whether the mean has risen so far that the coordinator should know at once.
+func (m *Meter) RecordLag(sample LagSample) (hasRisen bool) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	mean.sum, mean.count = mean.sum+float64(sample), mean.count+1
+	intervalSeconds := sample.Interval.Seconds()
+	m.lag.sum += float64(sample.GetWaitTime()) / intervalSeconds
+	m.lag.count += 1 + sample.getPause().Seconds()/intervalSeconds
+	return getLagRatio(time.Duration(m.lag.sum/m.lag.count), m.reportedLag) >= slowLagRatio
+}
+
+// RecordWriteTime adds the duration of a completed write.
+func (m *Meter) RecordWriteTime(duration time.Duration) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.writeTime.sum, m.writeTime.count = m.writeTime.sum+float64(duration), m.writeTime.count+1
 }
 
 // RecordRead counts a read that unit has served for head.
@@ -102,5 +125,6 @@ func (m *Meter) TakeReport(elapsed time.Duration) *Report {
 		}
 	}
 	slices.SortFunc(loads, compareUnitLoads)
-	return &Report{MeanLag: m.lag.updateMean(1 - weight), WriteTime: m.writeTime.updateMean(1 - weight), Units: loads}
+	m.reportedLag = m.lag.updateMean(1 - weight)
+	return &Report{MeanLag: m.reportedLag, WriteTime: m.writeTime.updateMean(1 - weight), Units: loads}
 }

@@ -26,11 +26,11 @@ type fleetModel struct {
 }
 
 type modelMember struct {
-	host      string
-	health    Health
-	lag       time.Duration
-	startedAt time.Time
-	meter     Meter
+	host       string
+	health     Health
+	lag, pause time.Duration
+	startedAt  time.Time
+	meter      Meter
 }
 
 // newFleetModel returns a fleet whose assignment has settled. Four members share a host.
@@ -103,17 +103,17 @@ func (f *fleetModel) runRounds(count int) {
 		for _, id := range f.ids {
 			member := f.members[id]
 			if observations = append(observations, Observation{ID: id, Host: member.host, Health: member.health}); member.health != Down {
-				member.meter.RecordLag(member.lag)
+				member.meter.RecordLag(LagSample{Lag: member.lag, Interval: time.Second, Lateness: member.pause})
 				member.meter.RecordWriteTime(80*time.Millisecond + 8*member.lag)
 				report := member.meter.TakeReport(time.Second)
 				report.Member, report.Uptime, report.Units = id, f.now.Sub(member.startedAt), served[id]
 				f.tracker.RecordReport(report, f.now)
 			}
 		}
-		if next := PlanAssignment(f.table, f.getHealth, f.tracker.TakeSnapshot(observations, modelMinLag, f.now), true); next != nil {
+		snapshot := f.tracker.TakeSnapshot(observations, modelMinLag, f.now)
+		if next := PlanAssignment(f.table, f.getHealth, snapshot, true); next != nil {
 			f.writeCount, f.writtenSize = f.writeCount+1, f.writtenSize+len(EncodeAssignment(next))
-			moved, _ := f.table.ListMoves(next)
-			f.tracker.RecordMoves(moved, f.now)
+			f.tracker.RecordMoves(snapshot.ExplainMoves(f.table.Assignment, next), f.now)
 			f.routeLoads(next)
 		}
 	}

@@ -11,6 +11,8 @@ const (
 	minAssignedLoad = 2
 	// busyLoad is the load from which a unit is worth a move.
 	busyLoad = 5
+	// From criticalLoad, a replica needs as fast a member as a head. That selects the validators, through which all strong reads of a head pass.
+	criticalLoad = 100
 	// maxUnitCount bounds the size of an Assignment, and maxAbsentDrainCount its drained members that have left the roster.
 	maxUnitCount        = 8192
 	maxAbsentDrainCount = 256
@@ -20,6 +22,9 @@ const (
 	busyLoadFactor = 2
 	// hostLoadShare is how much the load of a whole machine counts in the choice between its members and others.
 	hostLoadShare = 0.5
+	// The cost of a destination grows with this power of its slowdown. An idle member of an overloaded fleet has a
+	// slowdown near 0, and would get all units of a failed zone without minCostSlowdown.
+	slowdownExponent, minCostSlowdown = 4, 0.8
 	// One round balances at most one unit per membersPerMove members, which bounds the share of cold caches.
 	membersPerMove = 8
 	// There is a spare for every headsPerSpare heads, which covers the loss of one zone in three, and at least minSpareCount.
@@ -61,11 +66,13 @@ type plannedUnit struct {
 
 func (u *plannedUnit) isBusyHead() bool { return u.IsHead() && u.load >= busyLoad }
 
+func (u *plannedUnit) isCritical() bool { return u.isBusyHead() || u.load >= criticalLoad }
+
 // PlanAssignment returns the version that follows that of table, or nil if nothing needs to change.
 // getHealth is the coordinator's opinion as a caller. Without mayBalance, only the units of unfit or leaving members move.
 //
 // A unit stays with its member unless that is unfit, leaving, drained or a slow owner, or the move evens out the load by a clear margin.
-// A member gains or loses at most one busy unit per round, except from a failure or if it is crowded.
+// A member gains or loses at most one busy unit per round, except from a failure or if it is crowded or slow.
 func PlanAssignment(table *Table, getHealth HealthFunc, snapshot *Snapshot, mayBalance bool) *Assignment {
 	p := newPlanner(table, snapshot)
 	p.reassignUnits(p.addUnits(snapshot, getHealth, mayBalance), getHealth)
@@ -120,9 +127,9 @@ func (w *worker) countUnit(unit *plannedUnit, sign int) {
 	}
 }
 
-// getSlowdownCost keeps an idle member of a slow machine from looking like the best destination.
+// getSlowdownCost makes a quiet machine the best destination, although a slow one has lost its load.
 func getSlowdownCost(state *MemberState) float64 {
-	return math.Sqrt(state.Slowdown) * math.Pow(max(state.PeakSlowdown/maxSpareSlowdown, 1), slowMemberRatio)
+	return math.Pow(max(state.ExpectedSlowdown, minCostSlowdown), slowdownExponent)
 }
 
 // getCost returns the cost of w as the destination of a unit with unitLoad.
@@ -132,7 +139,7 @@ func (w *worker) getCost(unitLoad float64) float64 {
 
 // isSlowFor reports whether unit should leave w for a faster member, even if w has no other. A head may be the cause of its owner's lag.
 func (w *MemberState) isSlowFor(unit *plannedUnit) bool {
-	return w.IsSlowOwner && unit.isBusyHead() || w.IsSlow && unit.load >= busyLoad && (!unit.IsHead() || w.IsOnSlowHost)
+	return w.IsSlowOwner && unit.isCritical() || w.IsSlow && unit.load >= busyLoad && (!unit.IsHead() || w.IsOnSlowHost)
 }
 
 // isCrowded reports whether w would need several rounds to shed its units, as after the start of a fleet.
@@ -196,7 +203,7 @@ func (p *planner) reassignUnits(orphans []*plannedUnit, getHealth HealthFunc) {
 	var displaced []*plannedUnit
 	for _, unit := range orphans {
 		server, best := p.findServer(unit.ID, getHealth), p.findDestination(unit, acceptAll)
-		if server != nil && best != nil && server.slowdownCost > slowMemberRatio*best.slowdownCost {
+		if server != nil && best != nil && server.ExpectedSlowdown >= slowLagRatio*best.ExpectedSlowdown {
 			server = nil
 		}
 		// The replicas of a member move more cheaply than its only head.
@@ -258,7 +265,7 @@ func (p *planner) balanceLoad() {
 			source.units = slices.DeleteFunc(source.units, func(other *plannedUnit) bool { return other == unit })
 			source.countUnit(unit, -1)
 			if destination.addUnit(unit); unit.load >= busyLoad {
-				source.hasMoved, destination.hasMoved = source.isDrained || !source.isCrowded(), true
+				source.hasMoved, destination.hasMoved = source.isDrained || !source.isCrowded() && !source.IsSlow, true
 				remainingCount--
 			}
 			p.sortCandidates()
@@ -275,6 +282,20 @@ func (p *planner) sortCandidates() {
 	}
 }
 
+// findFasterWorker returns the destination of a unit that source slows, or nil.
+// An ordinary replica prefers an idle member. A critical unit takes the best one, whose replicas then move.
+func (p *planner) findFasterWorker(unit *plannedUnit, source *worker) *worker {
+	isFast := func(w *worker) bool {
+		return w.busyHeadCount == 0 && w.Slowdown <= 1 && w.ExpectedSlowdown < slowLagRatio && w.HasSpareCPU
+	}
+	if !unit.isCritical() {
+		if idle := p.findDestination(unit, func(w *worker) bool { return isFast(w) && w.load < busyLoad }); idle != nil {
+			return idle
+		}
+	}
+	return p.findDestination(unit, func(w *worker) bool { return isFast(w) && (w.load < unit.load || source.IsSlow) })
+}
+
 // selectMove returns a unit that source slows, or the unit whose move leaves the lowest peak load, or nil. Of two such units it returns the lighter.
 func (p *planner) selectMove(source *worker) (best *plannedUnit, bestDestination *worker) {
 	var bestPeak float64
@@ -284,10 +305,8 @@ func (p *planner) selectMove(source *worker) (best *plannedUnit, bestDestination
 	}
 	for _, unit := range source.units {
 		isAlone := !slices.ContainsFunc(source.units, func(other *plannedUnit) bool { return other != unit && other.load >= busyLoad })
-		if source.isSlowFor(unit) && (!p.staying[unit.ID] || source.IsOnSlowHost) {
-			if faster := p.findDestination(unit, func(w *worker) bool {
-				return w.busyHeadCount == 0 && w.Slowdown <= 1 && w.PeakSlowdown < slowLagRatio && w.HasSpareCPU && (w.load < unit.load || source.IsSlow)
-			}); faster != nil {
+		if source.isSlowFor(unit) && !p.staying[unit.ID] {
+			if faster := p.findFasterWorker(unit, source); faster != nil {
 				return unit, faster
 			}
 		}
@@ -322,7 +341,7 @@ func (p *planner) selectSpares() (spares []MemberID) {
 	}
 	candidates := slices.DeleteFunc(slices.Clone(p.workers), func(w *worker) bool {
 		_, isSpare := slices.BinarySearch(p.table.Spares, w.ID)
-		return !w.IsReady || max(w.Slowdown, w.PeakSlowdown) > 2*maxSpareSlowdown || max(w.Slowdown, w.PeakSlowdown) > maxSpareSlowdown && !isSpare
+		return !w.IsReady || w.ExpectedSlowdown > 2*maxSpareSlowdown || w.ExpectedSlowdown > maxSpareSlowdown && !isSpare
 	})
 	slices.SortStableFunc(candidates, func(first, second *worker) int {
 		return cmp.Or(cmp.Compare(first.headCount, second.headCount), second.StartedAt.Compare(first.StartedAt))

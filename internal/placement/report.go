@@ -42,6 +42,11 @@ func (r *Report) HasBusyHead() bool {
 	return r.WriteTime > 0 && slices.ContainsFunc(r.Units, func(unit UnitLoad) bool { return unit.Unit == unit.Head && unit.Load >= busyLoad })
 }
 
+// hasCriticalUnit reports whether the member has a busy head, or a replica that does as much work.
+func (r *Report) hasCriticalUnit() bool {
+	return r.HasBusyHead() || slices.ContainsFunc(r.Units, func(unit UnitLoad) bool { return unit.Unit != unit.Head && unit.Load >= criticalLoad })
+}
+
 // EncodeReport returns the payload of a message.
 func EncodeReport(r *Report) []byte {
 	var e codec.Encoder

@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"cmp"
 	"math"
 	"time"
 )
@@ -17,16 +18,20 @@ const (
 	slowWriteRatio = 1.3
 	// From slowMemberRatio, the Slowdown of a member takes all its units. A machine is slow if the lags of all its members reach slowLagRatio.
 	slowMemberRatio = 3.0
-	// peakHalfLife is that of a member's peak lag. A host takes CPU time in bursts, and a member without units lags less.
-	peakHalfLife = 15 * time.Second
+	// slowdownHalfLife is that of a member's mean Slowdown. A host takes CPU time in bursts, and the same hosts do so for minutes.
+	slowdownHalfLife = time.Minute
 	// lagResolution is added to lags before they are compared. Timers are not more precise.
 	lagResolution = time.Millisecond
-	// A head that makes every owner slow stays for minStayTime after its first move, and for backoffFactor times longer after each further one.
-	minStayTime, maxStayTime = 8 * time.Second, 10 * time.Minute
 )
 
 func getLagRatio(lag, referenceLag time.Duration) float64 {
 	return float64(lag+lagResolution) / float64(referenceLag+lagResolution)
+}
+
+// isSlowerThan compares r with a member that has lag and writeTime, which is 0 if that writes no head.
+func (r *Report) isSlowerThan(lag, writeTime time.Duration) bool {
+	ratio := getLagRatio(r.MeanLag, lag)
+	return ratio >= slowLagRatio || ratio >= slowWriteRatio && writeTime > 0 && float64(r.WriteTime) >= slowWriteRatio*float64(writeTime)
 }
 
 // markSlowMembers sets IsSlowOwner, IsSlow, IsOnSlowHost and Slowdown. reports has the order of members, and nil for one without a recent report.
@@ -55,42 +60,60 @@ func markSlowMembers(members []MemberState, reports []*Report) {
 		sortedLags := hostLags[members[index].Host]
 		members[index].IsOnSlowHost = len(sortedLags) > 1 && getLagRatio(sortedLags[0], medianLag) >= slowLagRatio
 		members[index].IsSlow = members[index].Slowdown >= slowMemberRatio && (!members[index].HasSpareCPU || members[index].IsOnSlowHost)
-		ratio := getLagRatio(report.MeanLag, ownerLag)
-		members[index].IsSlowOwner = len(ownerLags) >= minComparedOwnerCount && report.HasBusyHead() &&
-			(ratio >= slowLagRatio || ratio >= slowWriteRatio && float64(report.WriteTime) >= slowWriteRatio*float64(writeTime))
+		members[index].IsSlowOwner = len(ownerLags) >= minComparedOwnerCount && report.hasCriticalUnit() && report.isSlowerThan(ownerLag, writeTime)
 	}
 }
 
-// updatePeakSlowdowns sets PeakSlowdown, after markSlowMembers.
-func (t *Tracker) updatePeakSlowdowns(states []MemberState, now time.Time) {
-	decay := math.Exp2(-float64(now.Sub(t.decayedAt)) / float64(peakHalfLife))
+// updateExpectedSlowdowns sets ExpectedSlowdown, after markSlowMembers.
+func (t *Tracker) updateExpectedSlowdowns(states []MemberState, now time.Time) {
+	decay := math.Exp2(-float64(min(max(now.Sub(t.decayedAt), time.Millisecond), loadWindow)) / float64(slowdownHalfLife))
 	t.decayedAt = now
 	for index := range states {
-		if member := t.members[states[index].ID]; member != nil {
-			member.peakSlowdown = max(member.peakSlowdown*decay, min(states[index].Slowdown, 2*slowMemberRatio))
-			states[index].PeakSlowdown = member.peakSlowdown
+		if state := &states[index]; state.IsReporting {
+			mean, slowdown := &t.members[state.ID].slowdown, min(state.Slowdown, 2*slowMemberRatio)
+			mean.sum, mean.count = mean.sum*decay+slowdown*(1-decay), mean.count*decay+1-decay
+			state.ExpectedSlowdown = max(mean.sum/mean.count, state.Slowdown)
 		}
 	}
 }
 
-// stay is the time for which a head remains with a slow owner, because it may be the cause.
-type stay struct {
-	movedAt  time.Time
-	duration time.Duration
-	// sourceLag is that of the slow member that the head has left.
-	sourceLag time.Duration
-}
-
-// extendStay returns the stay after a move from source, which may be nil. Neither a failover nor a
-// move that evens out the load shows that the unit slows its member.
-func (s stay) extendStay(source *trackedMember, now time.Time) stay {
-	if source == nil || source.isLeaving || source.isUnhealthy || source.slowSince.IsZero() {
-		return stay{movedAt: now, duration: minStayTime}
+// confirmSlowMembers clears IsSlowOwner and IsSlow until later reports of comparable members contrast with those of
+// the slow one. The first reports of a common overload look the same. It reports whether an owner is newly confirmed.
+func (t *Tracker) confirmSlowMembers(states []MemberState) (hasNewSlowOwner bool) {
+	var members, owners []*trackedMember
+	for _, state := range states {
+		if member := t.members[state.ID]; state.IsReporting {
+			if members = append(members, member); member.report.HasBusyHead() {
+				owners = append(owners, member)
+			}
+		}
 	}
-	return stay{now, min(max(backoffFactor*s.duration, minStayTime), maxStayTime), source.report.MeanLag}
+	for index := range states {
+		state, member := &states[index], t.members[states[index].ID]
+		if member == nil {
+			continue
+		}
+		if !state.IsSlowOwner && !state.IsSlow {
+			member.slowSince, member.isSlowOwner = time.Time{}, false
+			continue
+		}
+		member.slowSince = cmp.Or(member.slowSince, member.reportedAt)
+		state.IsSlow = state.IsSlow && member.isSlowerThan(members)
+		state.IsSlowOwner = state.IsSlowOwner && member.isSlowerThan(owners)
+		hasNewSlowOwner, member.isSlowOwner = hasNewSlowOwner || state.IsSlowOwner && !member.isSlowOwner, member.isSlowOwner || state.IsSlowOwner
+	}
+	return hasNewSlowOwner
 }
 
-// isExceededBy reports whether the head does not explain the lag of its owner, which is far above that of the previous one.
-func (s stay) isExceededBy(lag time.Duration, now time.Time) bool {
-	return now.Sub(s.movedAt) >= minStayTime && getLagRatio(lag, s.sourceLag) >= slowLagRatio
+// isSlowerThan reports whether m is slower than most of the peers that have reported since m.slowSince, and than enough of them.
+func (m *trackedMember) isSlowerThan(peers []*trackedMember) bool {
+	laterCount, fasterCount := 0, 0
+	for _, peer := range peers {
+		if peer != m && peer.reportedAt.After(m.slowSince) {
+			if laterCount++; m.report.isSlowerThan(peer.report.MeanLag, peer.report.WriteTime) {
+				fasterCount++
+			}
+		}
+	}
+	return 2*fasterCount > laterCount && fasterCount >= min(len(peers)/2, minComparedOwnerCount)
 }

@@ -61,7 +61,7 @@ func TestMovesThatEvenOutLoadKeepNoHeadWithSlowOwner(t *testing.T) {
 	f := newFleetModel(1, 40, 6, 0)
 	unit := f.loads[0].Unit
 	for range 4 {
-		f.tracker.RecordMoves([]Unit{{unit, unit, f.owners[unit]}}, f.now)
+		f.tracker.RecordMoves([]Move{{Unit: Unit{unit, unit, f.owners[unit]}, Destination: f.owners[unit]}}, f.now)
 		f.runRounds(5)
 	}
 	f.requireHeadLeavesSlowOwner(t, 5*time.Millisecond)
@@ -74,4 +74,69 @@ func TestHeadThatSlowsEachOwnerLeavesMuchSlowerOne(t *testing.T) {
 		t.Fatalf("headMoveCount=%d, expected 4, after which the head stays for 512 s", f.headMoveCount)
 	}
 	f.requireHeadLeavesSlowOwner(t, 20*time.Millisecond)
+}
+
+// Each owner is fast at first, so the head is not the cause. The stay once grew to 32, 128 and 512 s.
+func TestHeadLeavesEachOwnerThatBecomesSlowLater(t *testing.T) {
+	f := newFleetModel(1, 40, 6, 0)
+	for range 6 {
+		f.requireHeadLeavesSlowOwner(t, 5*time.Millisecond)
+		for _, member := range f.members {
+			member.lag = 0
+		}
+	}
+}
+
+func TestHeadThatSlowsEachMachineMovesRarely(t *testing.T) {
+	f := newFleetModel(1, 80, 6, 0)
+	for range 600 {
+		host := f.members[f.owners[f.loads[0].Unit]].host
+		for _, member := range f.members {
+			if member.lag = 0; member.host == host {
+				member.lag = 6 * time.Millisecond
+			}
+		}
+		f.runRounds(1)
+	}
+	if f.headMoveCount > 10 {
+		t.Errorf("headMoveCount=%d in 10 minutes, expected at most 10", f.headMoveCount)
+	}
+}
+
+func TestHeadLeavesPausedOwnerRightAfterEarlierMove(t *testing.T) {
+	f := newFleetModel(1, 40, 6, 0)
+	unit := f.loads[0].Unit
+	owner := f.owners[unit]
+	f.tracker.RecordMoves([]Move{{Unit: Unit{ID: unit, Head: unit}, Destination: owner}}, f.now)
+	f.members[owner].pause = time.Second
+	if f.runRounds(2); f.owners[unit] == owner {
+		t.Error("the head stays with an owner that pauses for half of the time, expected a move")
+	}
+}
+
+func TestValidatorLeavesSlowMemberAsHeadDoes(t *testing.T) {
+	f := newFleetModel(1, 40, 6, 2)
+	validator, replica := &f.loads[6], &f.loads[7]
+	validator.Load = 300
+	f.runRounds(20)
+	validatorOwner, replicaOwner := f.owners[validator.Unit], f.owners[replica.Unit]
+	f.members[validatorOwner].lag, f.members[replicaOwner].lag = 3*time.Millisecond, 3*time.Millisecond
+	if f.runRounds(10); f.owners[validator.Unit] == validatorOwner || f.owners[replica.Unit] != replicaOwner {
+		t.Errorf("validator at %d and replica at %d, before at %d and %d, expected a move of the validator only",
+			f.owners[validator.Unit], f.owners[replica.Unit], validatorOwner, replicaOwner)
+	}
+}
+
+func TestLagSampleCountsOnlyUnexplainedLatenessAsPause(t *testing.T) {
+	const interval = 100 * time.Millisecond
+	for sample, expected := range map[LagSample]time.Duration{
+		{Lag: 10 * time.Millisecond, Interval: interval}:                                    time.Millisecond,
+		{Lag: 200 * time.Millisecond, Interval: interval, Lateness: 500 * time.Millisecond}: 5 * time.Millisecond,
+		{Interval: interval, Lateness: time.Second}:                                         500 * time.Millisecond,
+		{Interval: interval, Lateness: time.Hour}:                                           2 * time.Second,
+	} {
+		if waitTime := sample.GetWaitTime(); waitTime != expected {
+			t.Errorf("sample=%+v: waitTime=%v, expected %v", sample, waitTime, expected)
+		}
+	}
 }

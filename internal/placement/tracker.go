@@ -1,7 +1,6 @@
 package placement
 
 import (
-	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -37,14 +36,14 @@ type MemberState struct {
 	IsLeaving bool
 	// HasSpareCPU is false in most members during an overload of the fleet.
 	HasSpareCPU bool
-	// IsSlowOwner means that it performs clearly worse than the other owners of busy heads.
+	// IsSlowOwner means that it has a busy head or a replica with criticalLoad, and performs clearly worse than the owners of busy heads.
 	IsSlowOwner bool
 	// IsSlow means that it is too slow for any unit.
 	IsSlow bool
 	// Slowdown is the lag of the member and its machine, divided by that of the median member.
 	Slowdown float64
-	// PeakSlowdown is its highest recent value.
-	PeakSlowdown float64
+	// ExpectedSlowdown is the higher of Slowdown and its mean over the last minutes.
+	ExpectedSlowdown float64
 	// IsOnSlowHost means that all members of its machine lag, so that none of its units is the cause.
 	IsOnSlowHost bool
 	StartedAt    time.Time
@@ -57,6 +56,8 @@ type Snapshot struct {
 	Loads []UnitLoad
 	// Staying has the units that have moved too recently to leave a slow owner.
 	Staying map[uint64]bool
+	// HasNewSlowOwner means that a member has IsSlowOwner, and did not in the previous Snapshot.
+	HasNewSlowOwner bool
 }
 
 func (s *Snapshot) findLoad(unit uint64) (load float64, isFound bool) {
@@ -88,18 +89,18 @@ type Tracker struct {
 	members map[MemberID]*trackedMember
 	// stays has the units that have moved lately, without their loads.
 	stays map[UnitLoad]stay
-	// decayedAt is the time of the members' peakSlowdown.
+	// decayedAt is the time of the members' slowdown.
 	decayedAt time.Time
 }
 
 type trackedMember struct {
 	report                *Report
 	reportedAt, startedAt time.Time
-	// slowSince is zero unless markSlowMembers has found the member slow in each snapshot since.
-	slowSince              time.Time
-	peakSlowdown           float64
-	isLeaving, isUnhealthy bool
-	backoff                Backoff
+	// slowSince is the time of a report since which markSlowMembers has found the member slow in each snapshot, or zero.
+	slowSince                           time.Time
+	slowdown                            movingMean
+	isLeaving, isUnhealthy, isSlowOwner bool
+	backoff                             Backoff
 }
 
 // RecordReport replaces the earlier report of the same member.
@@ -126,13 +127,13 @@ func (t *Tracker) RecordLeave(id MemberID) {
 }
 
 // RecordMoves keeps units in Snapshot.Loads until their new members can have reported them.
-func (t *Tracker) RecordMoves(units []Unit, now time.Time) {
+func (t *Tracker) RecordMoves(moves []Move, now time.Time) {
 	if t.stays == nil {
 		t.stays = map[UnitLoad]stay{}
 	}
-	for _, unit := range units {
-		key := UnitLoad{Unit: unit.ID, Head: unit.Head}
-		t.stays[key] = t.stays[key].extendStay(t.members[unit.Member], now)
+	for _, move := range moves {
+		key := UnitLoad{Unit: move.ID, Head: move.Head}
+		t.stays[key] = t.stays[key].extendStay(t.members[move.Member], move.Destination, now)
 	}
 }
 
@@ -141,7 +142,7 @@ func (t *Tracker) TakeSnapshot(observations []Observation, minLag time.Duration,
 	expiredAt := now.Add(-reportLifetimeRatio * GetReportInterval(len(observations)))
 	maps.DeleteFunc(t.members, func(_ MemberID, member *trackedMember) bool { return expiredAt.Sub(member.reportedAt) > maxBackoff })
 	maps.DeleteFunc(t.stays, func(_ UnitLoad, s stay) bool { return now.Sub(s.movedAt) > s.duration+maxBackoff })
-	snapshot, medianLag := t.sumReports(expiredAt, now)
+	snapshot, medianLag := t.sumReports(expiredAt)
 	reporterDelays := []time.Duration{0}
 	readyDelays, reports := make([]time.Duration, len(observations)), make([]*Report, len(observations))
 	for index, observation := range observations {
@@ -163,8 +164,8 @@ func (t *Tracker) TakeSnapshot(observations []Observation, minLag time.Duration,
 		snapshot.Members = append(snapshot.Members, state)
 	}
 	markSlowMembers(snapshot.Members, reports)
-	t.updatePeakSlowdowns(snapshot.Members, now)
-	t.confirmSlowOwners(snapshot.Members, now)
+	t.updateExpectedSlowdowns(snapshot.Members, now)
+	snapshot.HasNewSlowOwner, snapshot.Staying = t.confirmSlowMembers(snapshot.Members), t.updateStays(snapshot.Members, reports, now)
 	// If most members have just started, or pause now and then, the better half must still take work.
 	medianDelay := GetMedian(reporterDelays)
 	for index := range snapshot.Members {
@@ -173,32 +174,12 @@ func (t *Tracker) TakeSnapshot(observations []Observation, minLag time.Duration,
 	return snapshot
 }
 
-// confirmSlowOwners clears IsSlowOwner and IsSlow until nearly all members have reported again. The first reports of a common overload look the same.
-func (t *Tracker) confirmSlowOwners(states []MemberState, now time.Time) {
-	var reportTimes []time.Time
-	for _, state := range states {
-		if state.IsReporting {
-			reportTimes = append(reportTimes, t.members[state.ID].reportedAt)
-		}
-	}
-	slices.SortFunc(reportTimes, time.Time.Compare)
-	for index := range states {
-		if state, member := &states[index], t.members[states[index].ID]; state.IsSlowOwner || state.IsSlow {
-			member.slowSince = cmp.Or(member.slowSince, now)
-			isConfirmed := reportTimes[len(reportTimes)/10].After(member.slowSince)
-			state.IsSlowOwner, state.IsSlow = state.IsSlowOwner && isConfirmed, state.IsSlow && isConfirmed
-		} else if member != nil {
-			member.slowSince = time.Time{}
-		}
-	}
-}
-
-// sumReports returns a Snapshot without Members.
-func (t *Tracker) sumReports(expiredAt, now time.Time) (_ *Snapshot, medianLag time.Duration) {
+// sumReports returns a Snapshot with only Loads.
+func (t *Tracker) sumReports(expiredAt time.Time) (_ *Snapshot, medianLag time.Duration) {
 	var lags []time.Duration
-	loads, staying := map[uint64]UnitLoad{}, map[uint64]bool{}
+	loads := map[uint64]UnitLoad{}
 	for unit, s := range t.stays {
-		if staying[unit.Unit] = now.Sub(s.movedAt) < s.duration; expiredAt.Sub(s.movedAt) < loadWindow {
+		if expiredAt.Sub(s.movedAt) < loadWindow {
 			loads[unit.Unit] = unit
 		}
 	}
@@ -206,13 +187,10 @@ func (t *Tracker) sumReports(expiredAt, now time.Time) (_ *Snapshot, medianLag t
 		if member := t.members[id]; member.reportedAt.After(expiredAt) {
 			lags = append(lags, member.report.MeanLag)
 			for _, unit := range member.report.Units {
-				if staying[unit.Unit] && t.stays[UnitLoad{Unit: unit.Unit, Head: unit.Head}].isExceededBy(member.report.MeanLag, now) {
-					staying[unit.Unit] = false
-				}
 				unit.Load += loads[unit.Unit].Load
 				loads[unit.Unit] = unit
 			}
 		}
 	}
-	return &Snapshot{Loads: slices.SortedFunc(maps.Values(loads), compareUnitLoads), Staying: staying}, GetMedian(lags)
+	return &Snapshot{Loads: slices.SortedFunc(maps.Values(loads), compareUnitLoads)}, GetMedian(lags)
 }

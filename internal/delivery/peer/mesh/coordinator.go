@@ -46,8 +46,17 @@ func (c *coordinator) getReportInterval() time.Duration {
 	return placement.GetReportInterval(c.GetWorkerCount())
 }
 
+// waitForReport ends early after a rise of the lag, which at most triples the rate of reports. A pause of this process counts as waiting.
+func (c *coordinator) waitForReport(ctx context.Context) error {
+	interval, startedAt := c.getReportInterval(), time.Now()
+	if err := background.SleepFor(ctx, interval/3); err != nil {
+		return err
+	}
+	return background.SleepUnless(ctx, c.Settings.AddJitter(interval)-time.Since(startedAt), c.fitness.lagRisen)
+}
+
 func (c *coordinator) sendReports(ctx context.Context) {
-	for measuredAt := time.Now(); background.SleepFor(ctx, c.Settings.AddJitter(c.getReportInterval())) == nil; {
+	for measuredAt := time.Now(); c.waitForReport(ctx) == nil; {
 		report := c.fitness.work.meter.TakeReport(time.Since(measuredAt))
 		report.Member, report.Uptime, report.Unreachable = c.self.ID, c.store.GetUptime()-c.view.Load().changedAt, c.table.listUnreachable()
 		measuredAt = time.Now()
@@ -169,7 +178,8 @@ func (r *coordinatorRun) runRound(ctx context.Context) error {
 	r.mutex.Lock()
 	waiterCount := len(r.roundWaiters)
 	r.mutex.Unlock()
-	snapshot, mayBalance := r.takeSnapshot(), time.Since(r.loadedAt) >= policy.BalanceInterval
+	snapshot := r.takeSnapshot()
+	mayBalance := time.Since(r.loadedAt) >= policy.BalanceInterval || snapshot.HasNewSlowOwner
 	if mayBalance && r.mayPlan(snapshot) {
 		startedAt := time.Now()
 		if err := r.stored.LoadAssignment(ctx); err != nil {
@@ -215,10 +225,10 @@ func (r *coordinatorRun) updateAssignment(ctx context.Context, snapshot *placeme
 		if !isOwn {
 			return err
 		}
-		moved, _ := table.ListMoves(next)
-		r.logMoves(ctx, snapshot.ExplainMoves(table.Assignment, next))
+		moves := snapshot.ExplainMoves(table.Assignment, next)
+		r.logMoves(ctx, moves)
 		r.mutex.Lock()
-		r.tracker.RecordMoves(moved, time.Now())
+		r.tracker.RecordMoves(moves, time.Now())
 		r.mutex.Unlock()
 	}
 	if r.stored.Version > r.getTable().Version {

@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/nuvola-fleet/ledger/internal/base/background"
 	"github.com/nuvola-fleet/ledger/internal/base/telemetry"
 	"github.com/nuvola-fleet/ledger/internal/placement"
 	"github.com/nuvola-fleet/ledger/internal/policy"
@@ -22,6 +23,8 @@ type fitnessMonitor struct {
 
 	work work
 	cpu  cpuMonitor
+	// lagRisen has a value when the lag is far above that of the last report.
+	lagRisen chan struct{}
 	// Tests replace getCPUTime.
 	getCPUTime func() time.Duration
 	// probeRefusedUntil is the uptime up to which the last refusal of a probe answers the peers' requests for one.
@@ -42,12 +45,13 @@ type fitnessMonitor struct {
 
 func (f *fitnessMonitor) monitorFitness(ctx context.Context) {
 	for {
-		pause := f.Settings.MeasureLag(ctx, policy.FitnessCheckInterval)
-		if ctx.Err() != nil || f.Tasks.IsDraining() {
+		sample := placement.LagSample{Lag: f.getLag(), Interval: policy.FitnessCheckInterval}
+		if sample.Lateness = f.Settings.MeasureLag(ctx, sample.Interval); ctx.Err() != nil || f.Tasks.IsDraining() {
 			return
 		}
-		f.work.meter.RecordLag(f.getLag())
-		f.Telemetry.AddCount(telemetry.PeerLagTime, int(float64(f.getLag().Microseconds())*policy.FitnessCheckInterval.Seconds()+float64(pause.Microseconds())/2*pause.Seconds()))
+		if f.Telemetry.AddCount(telemetry.PeerLagTime, int(sample.GetWaitTime().Microseconds())); f.work.meter.RecordLag(sample) {
+			background.NotifyChannel(f.lagRisen)
+		}
 		f.checkCPU()
 		f.checkStore(ctx)
 	}
