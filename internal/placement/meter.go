@@ -33,9 +33,9 @@ func compareUnitLoads(first, second UnitLoad) int { return cmp.Compare(first.Uni
 
 // Meter measures the load of the units that a member serves. It is safe for concurrent use.
 type Meter struct {
-	mutex          sync.Mutex
-	units          map[uint64]*meteredUnit
-	lag, writeTime movingMean
+	mutex                    sync.Mutex
+	units                    map[uint64]*meteredUnit
+	lag, writeTime, readTime movingMean
 	// reportedLag is the MeanLag of the last report.
 	reportedLag time.Duration
 }
@@ -86,10 +86,15 @@ func (m *Meter) RecordLag(sample LagSample) (hasRisen bool) {
 }
 
 // RecordWriteTime adds the duration of a completed write.
-func (m *Meter) RecordWriteTime(duration time.Duration) {
+func (m *Meter) RecordWriteTime(duration time.Duration) { m.addSample(&m.writeTime, duration) }
+
+// RecordReadTime adds the duration of a replica's read, which may have failed.
+func (m *Meter) RecordReadTime(duration time.Duration) { m.addSample(&m.readTime, duration) }
+
+func (m *Meter) addSample(mean *movingMean, sample time.Duration) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	m.writeTime.sum, m.writeTime.count = m.writeTime.sum+float64(duration), m.writeTime.count+1
+	mean.sum, mean.count = mean.sum+float64(sample), mean.count+1
 }
 
 // RecordRead counts a read that unit has served for head.
@@ -126,5 +131,5 @@ func (m *Meter) TakeReport(elapsed time.Duration) *Report {
 	}
 	slices.SortFunc(loads, compareUnitLoads)
 	m.reportedLag = m.lag.updateMean(1 - weight)
-	return &Report{MeanLag: m.reportedLag, WriteTime: m.writeTime.updateMean(1 - weight), Units: loads}
+	return &Report{MeanLag: m.reportedLag, WriteTime: m.writeTime.updateMean(1 - weight), ReadTime: m.readTime.updateMean(1 - weight), Units: loads}
 }

@@ -29,6 +29,7 @@ type modelMember struct {
 	host       string
 	health     Health
 	lag, pause time.Duration
+	readTime   time.Duration
 	startedAt  time.Time
 	meter      Meter
 }
@@ -105,6 +106,7 @@ func (f *fleetModel) runRounds(count int) {
 			if observations = append(observations, Observation{ID: id, Host: member.host, Health: member.health}); member.health != Down {
 				member.meter.RecordLag(LagSample{Lag: member.lag, Interval: time.Second, Lateness: member.pause})
 				member.meter.RecordWriteTime(80*time.Millisecond + 8*member.lag)
+				member.meter.RecordReadTime(member.readTime)
 				report := member.meter.TakeReport(time.Second)
 				report.Member, report.Uptime, report.Units = id, f.now.Sub(member.startedAt), served[id]
 				f.tracker.RecordReport(report, f.now)

@@ -5,13 +5,15 @@ import "time"
 // MoveReason says why the coordinator has given a unit to another member.
 type MoveReason string
 
-// The reasons, in the order in which ExplainMoves tests them.
+// The reasons of moves.
 const (
 	// ReasonUnfit means that the source is unreachable, has given up its work or has left the roster.
 	ReasonUnfit   MoveReason = "unfit"
 	ReasonLeaving MoveReason = "leaving"
 	ReasonDrained MoveReason = "drained"
 	ReasonSlow    MoveReason = "slow"
+	// ReasonLateReads is that of MemberState.HasLateReads.
+	ReasonLateReads MoveReason = "late_reads"
 	// ReasonLoad means that the move evens out the load.
 	ReasonLoad MoveReason = "load"
 )
@@ -47,6 +49,8 @@ func (s *Snapshot) ExplainMoves(previous, next *Assignment) (moves []Move) {
 			move.Reason = ReasonLeaving
 		case previous.IsDrained(unit.Member):
 			move.Reason = ReasonDrained
+		case source.HasLateReads && !unit.IsHead():
+			move.Reason = ReasonLateReads
 		case source.isSlowFor(&plannedUnit{unit, move.Load}):
 			move.Reason = ReasonSlow
 		}

@@ -30,7 +30,7 @@ const (
 	// There is a spare for every headsPerSpare heads, which covers the loss of one zone in three, and at least minSpareCount.
 	headsPerSpare = 3
 	minSpareCount = 3
-	// A member becomes a spare below maxSpareSlowdown, and stays one below twice that.
+	// A member becomes a spare below maxSpareSlowdown, and stays one below slowLagRatio.
 	maxSpareSlowdown = 1.5
 )
 
@@ -139,7 +139,10 @@ func (w *worker) getCost(unitLoad float64) float64 {
 
 // isSlowFor reports whether unit should leave w for a faster member, even if w has no other. A head may be the cause of its owner's lag.
 func (w *MemberState) isSlowFor(unit *plannedUnit) bool {
-	return w.IsSlowOwner && unit.isCritical() || w.IsSlow && unit.load >= busyLoad && (!unit.IsHead() || w.IsOnSlowHost)
+	if unit.IsHead() {
+		return unit.isBusyHead() && (w.IsSlowOwner || w.IsSlow && w.IsOnSlowHost)
+	}
+	return w.IsSlowOwner && unit.isCritical() || (w.IsSlow || w.HasLateReads) && unit.load >= busyLoad
 }
 
 // isCrowded reports whether w would need several rounds to shed its units, as after the start of a fleet.
@@ -257,7 +260,7 @@ func (p *planner) balanceLoad() {
 	remainingCount := 1 + len(p.workers)/membersPerMove
 	p.sortCandidates()
 	for _, source := range slices.SortedStableFunc(slices.Values(p.workers), func(first, second *worker) int { return cmp.Compare(second.load, first.load) }) {
-		for !source.hasMoved && (source.isDrained || (len(source.units) > 1 || source.IsSlowOwner || source.IsSlow) && remainingCount > 0) {
+		for !source.hasMoved && (source.isDrained || (len(source.units) > 1 || source.IsSlowOwner || source.IsSlow || source.HasLateReads) && remainingCount > 0) {
 			unit, destination := p.selectMove(source)
 			if unit == nil {
 				break
@@ -341,7 +344,7 @@ func (p *planner) selectSpares() (spares []MemberID) {
 	}
 	candidates := slices.DeleteFunc(slices.Clone(p.workers), func(w *worker) bool {
 		_, isSpare := slices.BinarySearch(p.table.Spares, w.ID)
-		return !w.IsReady || w.ExpectedSlowdown > 2*maxSpareSlowdown || w.ExpectedSlowdown > maxSpareSlowdown && !isSpare
+		return !w.IsReady || w.ExpectedSlowdown > slowLagRatio || w.ExpectedSlowdown > maxSpareSlowdown && !isSpare
 	})
 	slices.SortStableFunc(candidates, func(first, second *worker) int {
 		return cmp.Or(cmp.Compare(first.headCount, second.headCount), second.StartedAt.Compare(first.StartedAt))

@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -32,7 +33,9 @@ type Report struct {
 	Uptime time.Duration
 	// MeanLag is how long the member's goroutines wait for a CPU, and WriteTime how long its writes take. Both cover a few seconds.
 	MeanLag, WriteTime time.Duration
-	Units              []UnitLoad
+	// ReadTime is how long its reads as a replica take, or 0. It is sent only if WriteTime is 0.
+	ReadTime time.Duration
+	Units    []UnitLoad
 	// Unreachable has members that the coordinator should check.
 	Unreachable []MemberID
 }
@@ -53,7 +56,7 @@ func EncodeReport(r *Report) []byte {
 	putMemberID(&e, r.Member)
 	e.PutInt(int64(r.Uptime))
 	e.PutInt(int64(r.MeanLag))
-	e.PutInt(int64(r.WriteTime))
+	e.PutInt(int64(cmp.Or(r.WriteTime, -r.ReadTime))) // Version 0.5 accepts no further field, and ignores a negative WriteTime.
 	codec.PutList(&e, r.Units, func(e *codec.Encoder, unit UnitLoad) {
 		e.PutUint(unit.Unit)
 		e.PutDelta(unit.Head, unit.Unit)
@@ -66,6 +69,7 @@ func EncodeReport(r *Report) []byte {
 // DecodeReport is the inverse of EncodeReport.
 func DecodeReport(d *codec.Decoder) (*Report, error) {
 	r := &Report{Member: getMemberID(d), Uptime: time.Duration(d.GetInt()), MeanLag: time.Duration(d.GetInt()), WriteTime: time.Duration(d.GetInt())}
+	r.WriteTime, r.ReadTime = max(r.WriteTime, 0), max(-r.WriteTime, 0)
 	r.Units = codec.GetList(d, func(d *codec.Decoder) UnitLoad {
 		unit := d.GetUint()
 		return UnitLoad{Unit: unit, Head: d.GetDelta(unit), Load: float64(d.GetUint()) * loadResolution}

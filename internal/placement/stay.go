@@ -21,7 +21,7 @@ type stay struct {
 // extendStay returns the stay after a move from source, which may be nil. Neither a failover nor a
 // move that evens out the load shows that the unit slows its member.
 func (s stay) extendStay(source *trackedMember, destination MemberID, now time.Time) stay {
-	if source == nil || source.isLeaving || source.isUnhealthy || source.slowSince.IsZero() {
+	if source == nil || source.isLeaving || source.isUnhealthy || source.slowSince.IsZero() && source.lateSince.IsZero() {
 		return stay{movedAt: now, duration: minStayTime, destination: destination}
 	}
 	return stay{now, min(max(backoffFactor*s.duration, minStayTime), maxStayTime), source.report.MeanLag, destination}

@@ -40,6 +40,8 @@ type MemberState struct {
 	IsSlowOwner bool
 	// IsSlow means that it is too slow for any unit.
 	IsSlow bool
+	// HasLateReads means that it answers reads far later than the other replicas of its heads.
+	HasLateReads bool
 	// Slowdown is the lag of the member and its machine, divided by that of the median member.
 	Slowdown float64
 	// ExpectedSlowdown is the higher of Slowdown and its mean over the last minutes.
@@ -97,7 +99,9 @@ type trackedMember struct {
 	report                *Report
 	reportedAt, startedAt time.Time
 	// slowSince is the time of a report since which markSlowMembers has found the member slow in each snapshot, or zero.
-	slowSince                           time.Time
+	slowSince time.Time
+	// lateSince is the time since which markLateReplicas has found its reads late, or zero.
+	lateSince                           time.Time
 	slowdown                            movingMean
 	isLeaving, isUnhealthy, isSlowOwner bool
 	backoff                             Backoff
@@ -154,7 +158,7 @@ func (t *Tracker) TakeSnapshot(observations []Observation, minLag time.Duration,
 				state.MeanLag, state.HasSpareCPU = member.report.MeanLag, member.report.MeanLag < minLag
 			}
 			member.isUnhealthy = state.Health != Healthy
-			isFit := state.Health == Healthy && !state.IsBusy
+			isFit := state.Health == Healthy && !state.IsBusy && member.lateSince.IsZero()
 			member.backoff.UpdateBackoff(!isFit, minReadyDelay, now)
 			readyDelays[index] = max(member.backoff.getRemainingTime(now), minReadyDelay-now.Sub(member.startedAt).Truncate(minReadyDelay))
 			if state.IsReady = state.IsReporting && isFit && !state.IsLeaving; state.IsReporting {
@@ -164,6 +168,7 @@ func (t *Tracker) TakeSnapshot(observations []Observation, minLag time.Duration,
 		snapshot.Members = append(snapshot.Members, state)
 	}
 	markSlowMembers(snapshot.Members, reports)
+	t.markLateReplicas(snapshot.Members, reports, now)
 	t.updateExpectedSlowdowns(snapshot.Members, now)
 	snapshot.HasNewSlowOwner, snapshot.Staying = t.confirmSlowMembers(snapshot.Members), t.updateStays(snapshot.Members, reports, now)
 	// If most members have just started, or pause now and then, the better half must still take work.

@@ -100,6 +100,7 @@ func (s *replicaServer) serveReplicaRead(ctx context.Context, d *codec.Decoder, 
 	if err != nil {
 		return err
 	}
+	defer s.Mesh.RecordReadTime(time.Now())
 	s.Telemetry.CountEvent(telemetry.ReplicaRead)
 	f.recordLoad(query.getLoad())
 	// A flush may replace a node while the read waits for the store. The caller would then read the head and its nodes itself.
@@ -144,6 +145,7 @@ func (s *replicaServer) serveReplicaRevision(ctx context.Context, d *codec.Decod
 	if err != nil {
 		return err
 	}
+	defer s.Mesh.RecordReadTime(time.Now())
 	s.Telemetry.CountEvent(telemetry.ReplicaRevisionRead)
 	served, err := f.loadRevision(ctx, query.revision)
 	if err != nil {

@@ -59,7 +59,9 @@ func (c *coordinator) sendReports(ctx context.Context) {
 	for measuredAt := time.Now(); c.waitForReport(ctx) == nil; {
 		report := c.fitness.work.meter.TakeReport(time.Since(measuredAt))
 		report.Member, report.Uptime, report.Unreachable = c.self.ID, c.store.GetUptime()-c.view.Load().changedAt, c.table.listUnreachable()
-		measuredAt = time.Now()
+		if measuredAt = time.Now(); c.Overload.IsStoreRefusing() {
+			report.ReadTime = 0 // A replica with a cold cache would send the store further GETs.
+		}
 		c.fitness.work.hasUnits.Store(len(report.Units) > 0)
 		if id := c.findCoordinator(); id == 0 && c.isMember() && c.GetWorkerCount() == 0 {
 			c.reportFailure(ctx, c.reloadAssignment(ctx)) // All workers are drained, so no coordinator notices that one is resumed.

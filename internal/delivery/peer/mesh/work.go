@@ -20,6 +20,11 @@ type work struct {
 // RecordRead counts a read that this instance has served as unit, for the head whose unit is head.
 func (m *Mesh) RecordRead(unit, head uint64) { m.fitness.work.meter.RecordRead(unit, head) }
 
+// RecordReadTime measures a read that this instance has served as a replica since startedAt.
+func (m *Mesh) RecordReadTime(startedAt time.Time) {
+	m.fitness.work.meter.RecordReadTime(time.Since(startedAt))
+}
+
 // BeginWrite counts a request that this instance writes as the owner of head. EndWrite must follow.
 func (m *Mesh) BeginWrite(head uint64) {
 	m.fitness.work.meter.RecordWrite(head)
