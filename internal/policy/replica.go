@@ -12,6 +12,12 @@ const (
 	ReplicaFetchInterval = Interval(25 * time.Millisecond)
 	// OwnerReplyTimeout is how long a replica waits for the owner before it sends a GET too.
 	OwnerReplyTimeout = Timeout(120 * time.Millisecond)
+	// ValidatorReplyTimeout is how long a replica waits for the validator before it calls the alternate too.
+	// If that answers first, it gets the replica's calls for AlternateValidatorPeriod.
+	ValidatorReplyTimeout    = Timeout(100 * time.Millisecond)
+	AlternateValidatorPeriod = 2 * time.Second
+	// MaxAlternateBufferSize bounds the buffers of a head whose validator has an alternate.
+	MaxAlternateBufferSize = 1 << 20
 	// LoadReportCount is how often a validator reports to the owner between two plans of the slices.
 	LoadReportCount = 12
 	// MaxOwnerViewAge bounds the age of the revisions that the first run of a closure reads from the memory of their owners.

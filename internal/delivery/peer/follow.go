@@ -40,6 +40,8 @@ type sliceQuery struct {
 	hasSlices bool
 	// subLease may be nil.
 	subLease *subLeaseQuery
+	// usesAlternate selects the validator's alternate as the receiver. It is not sent.
+	usesAlternate bool
 }
 
 func encodeSliceQuery(q *sliceQuery) []byte {

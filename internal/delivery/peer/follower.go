@@ -28,7 +28,8 @@ const maxFollowerCount = 64
 // follower keeps one slice current at a replica.
 //
 // A strong read waits for a call that was sent after the read arrived. The head's validator, or else its owner, answers
-// that from a store request that it sent after the call arrived. If it is late, the replica sends such a request itself.
+// that from a store request that it sent after the call arrived. If a validator is late, the replica calls its alternate.
+// If an owner is, the replica sends such a request itself.
 type follower struct {
 	sliceID
 	server *replicaServer
@@ -45,7 +46,9 @@ type follower struct {
 	ownerMapVersion atomic.Uint64
 	// headSize is that of the last head that this replica has downloaded. nextHedgeAt is the uptime from which a hedge may download the next.
 	headSize, nextHedgeAt atomic.Int64
-	subLease              readlease.SubLease
+	// alternateUntil is the uptime until which the calls for the validator go to its alternate.
+	alternateUntil atomic.Int64
+	subLease       readlease.SubLease
 	// renewals shares the requests for subLease, by the revision that they wait for.
 	renewals background.SharedCalls[uint64, struct{}]
 }
@@ -124,7 +127,7 @@ func (f *follower) loadRevision(ctx context.Context, revision uint64) (*servedRe
 		return served, nil
 	}
 	view, err := f.reloads.ShareCall(ctx, revision, func() (*servedView, error) {
-		view, err := f.requestSlice(ctx, sliceQuery{revision: revision})
+		view, err := f.requestSlice(ctx, sliceQuery{revision: revision, usesAlternate: f.isUsingAlternate()})
 		if errors.Is(err, failure.ErrNotInPartialView) {
 			return nil, nil // The reads that wait share that answer. After an error they would repeat the call, one at a time.
 		}
@@ -169,21 +172,37 @@ func (f *follower) fetchSlice(ctx context.Context, freshness delivery.Freshness)
 		f.headSize.Store(int64(stored.MemorySize))
 		return s.revisions.retainStoredView(stored), nil
 	}
-	requestSlice := func(ctx context.Context) (*servedView, error) {
-		view, err := f.requestSlice(overload.WithPriority(ctx, overload.PriorityRead), sliceQuery{isStrong: freshness.Sequence != 0, maxAge: freshness.MaxAge})
+	requestSlice := func(ctx context.Context, usesAlternate bool) (*servedView, error) {
+		query := sliceQuery{isStrong: freshness.Sequence != 0, maxAge: freshness.MaxAge, usesAlternate: usesAlternate}
+		view, err := f.requestSlice(overload.WithPriority(ctx, overload.PriorityRead), query)
 		if errors.Is(err, ErrNoOwner) {
 			return bypassOwner(ctx)
 		}
 		return view, err
 	}
-	// An overloaded owner refuses the call before any commit. The hedge then serves all reads of the slice, so it gets reserved tokens.
 	hedgeDelay := max(s.store.GetDelay(policy.OwnerReplyTimeout), time.Duration(f.nextHedgeAt.Load())-s.store.GetUptime())
-	view, err := runHedged(overload.WithPriority(ctx, overload.PriorityMaintenance), s.Services, hedgeDelay, requestSlice, func(ctx context.Context) (*servedView, error) {
+	hedge := func(ctx context.Context) (*servedView, error) {
 		if !f.reserveHedge() {
 			return nil, overload.ErrShed
 		}
 		return bypassOwner(ctx)
-	})
+	}
+	usesAlternate := f.isUsingAlternate()
+	if freshness.Sequence != 0 && f.canUseAlternate() {
+		hedgeDelay = s.store.GetDelay(policy.ValidatorReplyTimeout)
+		hedge = func(ctx context.Context) (*servedView, error) {
+			f.selectValidator(!usesAlternate)
+			view, err := requestSlice(ctx, !usesAlternate)
+			if err != nil { // Usually the late call has ended first.
+				f.selectValidator(usesAlternate)
+			}
+			return view, err
+		}
+	}
+	// An overloaded owner refuses the call before any commit. The hedge then serves all reads of the slice, so it gets reserved tokens.
+	view, err := runHedged(overload.WithPriority(ctx, overload.PriorityMaintenance), s.Services, hedgeDelay, func(ctx context.Context) (*servedView, error) {
+		return requestSlice(ctx, usesAlternate)
+	}, hedge)
 	if err != nil {
 		return nil, err
 	}
@@ -270,8 +289,7 @@ func (f *follower) requestSlice(ctx context.Context, query sliceQuery) (*servedV
 // sendSliceQuery calls the validator, unless the owner can answer without the store. Only the owner has every revision that it has written.
 func (s *replicaServer) sendSliceQuery(ctx context.Context, query *sliceQuery) (*codec.Decoder, error) {
 	if query.unit = query.knownMap.Validator; query.unit != 0 && (query.isStrong || query.revision != 0) {
-		d, err := s.CallOwner(ctx, query.unit, methodFollowSlice|relayedMethodFlag, encodeSliceQuery(query))
-		if !errors.Is(err, ErrNoOwner) {
+		if d, err := s.callValidator(ctx, query); !errors.Is(err, ErrNoOwner) {
 			return d, err
 		}
 	}

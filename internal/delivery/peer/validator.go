@@ -2,10 +2,13 @@ package peer
 
 import (
 	"context"
+	"errors"
 	"sync"
+	"time"
 
 	"github.com/nuvola-fleet/ledger/internal/base/background"
 	"github.com/nuvola-fleet/ledger/internal/delivery"
+	"github.com/nuvola-fleet/ledger/internal/delivery/peer/mesh"
 	"github.com/nuvola-fleet/ledger/internal/delivery/peer/slicing"
 	"github.com/nuvola-fleet/ledger/internal/format/codec"
 	"github.com/nuvola-fleet/ledger/internal/policy"
@@ -13,6 +16,52 @@ import (
 
 // The validator of a head with many replicas answers their calls for strong reads from its own GETs, so that the
 // owner only writes. It passes their load to the owner. Any member can do that.
+//
+// All replicas choose the same alternate for a late validator, and so share its GETs too. Their own
+// downloads of the head would multiply the load of a storage node that may be the cause of the delay.
+
+func (s *replicaServer) findAlternateValidator(known slicing.Map) (member mesh.MemberID, found bool) {
+	if known.Validator == 0 {
+		return 0, false
+	}
+	return s.Mesh.FindAlternate(known.Validator)
+}
+
+// callValidator sends query to the validator, or first to its alternate.
+func (s *replicaServer) callValidator(ctx context.Context, query *sliceQuery) (*codec.Decoder, error) {
+	const method = methodFollowSlice | relayedMethodFlag
+	request := encodeSliceQuery(query)
+	if query.usesAlternate {
+		if member, found := s.findAlternateValidator(query.knownMap); found {
+			if d, err := s.CallMember(ctx, member, method, request); !errors.Is(err, ErrNoOwner) {
+				return d, err
+			}
+		}
+	}
+	return s.CallOwner(ctx, query.unit, method, request)
+}
+
+// canUseAlternate returns false for a head with a flush backlog. Its size explains a late call, and a second validator would double its downloads.
+func (f *follower) canUseAlternate() bool {
+	if latest := f.latest.Load(); latest != nil && latest.GetHeadBufferSize() > policy.MaxAlternateBufferSize {
+		return false
+	}
+	_, found := f.server.findAlternateValidator(f.server.sliceMaps.getMap(f.start))
+	return found
+}
+
+func (f *follower) isUsingAlternate() bool {
+	return int64(f.server.store.GetUptime()) < f.alternateUntil.Load()
+}
+
+// selectValidator sends the next calls to the validator or, for policy.AlternateValidatorPeriod, to its alternate.
+func (f *follower) selectValidator(usesAlternate bool) {
+	var until time.Duration
+	if usesAlternate {
+		until = f.server.store.GetUptime() + policy.AlternateValidatorPeriod
+	}
+	f.alternateUntil.Store(int64(until))
+}
 
 // forwardedLoads has the loads that a validator has not reported, by start key.
 type forwardedLoads struct {

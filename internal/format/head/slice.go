@@ -33,6 +33,11 @@ func (s *Slice) GetMemorySize() int {
 	return s.GetWriteSize() + entrySize*(len(s.Live)+len(s.History)) + fixedSize
 }
 
+// GetHeadBufferSize returns the bytes of the buffered entries of the whole head.
+func (s *Slice) GetHeadBufferSize() uint64 {
+	return s.Summaries[tree.SectionLive].ByteCount + s.Summaries[tree.SectionHistory].ByteCount - s.GetTreeSize()
+}
+
 // CanAnswer reports whether s has the intents, the statuses and the links of extent.
 func (s *Slice) CanAnswer(extent *Extent) bool {
 	span := extent.GetSpan()
