@@ -54,6 +54,18 @@ func GetLagTime(lag time.Duration) time.Duration {
 	return handOverCount * lag
 }
 
+// ExcludeLag returns the duration of a request without its two waits for a CPU, at the start and at the reply, in an instance with lag.
+func ExcludeLag(duration, lag time.Duration) time.Duration { return max(duration-2*lag, 0) }
+
+// LimitWriteTime bounds the estimate of a member that reaches the owners. That comes from its own store requests, which are few and include
+// its lag, and may exceed every deadline for seconds. An owner refuses by its own measurements what it cannot commit in time.
+func (s *State) LimitWriteTime(estimate time.Duration) time.Duration {
+	if s.environment.HasPeers && !s.IsFallingBack() {
+		return min(estimate, maxRequiredTime)
+	}
+	return estimate
+}
+
 // IsTooLate reports whether an instance with lag is too short of CPU to answer a call by the deadline of ctx.
 // A refusal then saves the work, and a Commit that is refused is not in doubt.
 func (s *State) IsTooLate(ctx context.Context, lag time.Duration) bool {

@@ -39,6 +39,12 @@ func GetLeaseDuration(expiry, age time.Duration) time.Duration {
 	return min(max(expiry, age), MaxLeaseFactor*expiry, max(expiry, MaxIntentExpiry))
 }
 
+// EstimateOwnerRetention returns when the watermark passes a revision of a head that retains revisionCount revisions and those of retention.
+// Its owner writes it back to back, with two copies of each PUT, of which the quicker takes about two thirds of medianRoundTrip.
+func EstimateOwnerRetention(retention time.Duration, revisionCount uint64, medianRoundTrip time.Duration) time.Duration {
+	return max(retention, time.Duration(revisionCount)*medianRoundTrip*2/3)
+}
+
 // GetAbortAllowance returns how long before its deadline an attempt ends a wait that begins with remaining left.
 func GetAbortAllowance(remaining, roundTrip time.Duration) time.Duration {
 	return min(6*roundTrip, remaining/2)

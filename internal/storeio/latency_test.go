@@ -41,6 +41,32 @@ func TestWriteEstimateRecoversThroughGetsAfterProcessWasFrozen(t *testing.T) {
 	}
 }
 
+func TestWriteEstimateOfMemberThatReachesOwnersStaysBelowUsualDeadlines(t *testing.T) {
+	for name, test := range map[string]struct {
+		hasPeers, isFallingBack bool
+		expected                time.Duration
+	}{
+		"connected member": {true, false, 2 * time.Second},
+		"isolated member":  {true, true, 6 * time.Second},
+		"store-only":       {false, false, 6 * time.Second},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			client := &Client{Services: instance.Services{Overload: overload.NewState(overload.Environment{MaxLag: time.Hour, HasPeers: test.hasPeers})}}
+			for range sampleWindow {
+				client.putLatency.addSample(time.Second)
+				client.getLatency.addSample(time.Second)
+			}
+			if test.isFallingBack {
+				client.Overload.RecordFallback()
+			}
+			client.Overload.ReserveHandler(overload.PriorityRead, overload.MaxHandlerMemory) // Its refusal is an overload.
+			if estimate := client.EstimateWriteTime("object", false); estimate != test.expected {
+				t.Errorf("%s: estimate=%v, expected %v", name, estimate, test.expected)
+			}
+		})
+	}
+}
+
 func TestLatencyEstimateForgetsExpiredSamples(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const latency = 5 * time.Millisecond

@@ -30,7 +30,10 @@ func (c *Client) EstimateWriteTime(name string, isCombined bool) time.Duration {
 	// Refused writes add no samples, so the GETs must be able to correct an outdated median.
 	roundTrip := min(time.Duration(min(c.putLatency.median.Load(), c.getLatency.median.Load())), policy.MaxRoundTrip)
 	estimate := policy.EstimateWriteTime(roundTrip, c.Overload.Objects.GetInterval(name), isCombined, c.Overload.HasMetOverload())
-	return max(estimate, overload.GetLagTime(c.Overload.GetLag()))
+	if estimate = max(estimate, overload.GetLagTime(c.Overload.GetLag())); isCombined {
+		return estimate
+	}
+	return c.Overload.LimitWriteTime(estimate)
 }
 
 // WaitUntilGetIsDue returns at once unless name is congested. GetObject calls it too. A

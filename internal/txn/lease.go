@@ -9,6 +9,7 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/base/config"
 	"github.com/nuvola-fleet/ledger/internal/conflict"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
+	"github.com/nuvola-fleet/ledger/internal/overload"
 	"github.com/nuvola-fleet/ledger/internal/policy"
 )
 
@@ -62,7 +63,16 @@ func (l *lease) renewLeaseLocked() {
 
 // getRenewalAge leaves a Hold time to arrive before the first lease expires, or the watermark passes.
 func (l *lease) getRenewalAge() time.Duration {
-	return l.attempt.store.GetDelay(policy.Timeout(min(l.attempt.getMinExpiry(), l.attempt.statusView.Load.GetResultRetention(l.attempt.Settings)) / 2))
+	a := l.attempt
+	retention := a.statusView.Load.GetResultRetention(a.Settings)
+	age := a.store.GetDelay(policy.Timeout(min(a.getMinExpiry(), retention) / 2))
+	if !a.statusView.IsPartial() {
+		return age
+	}
+	// The watermark of an owner follows its own PUTs, and not the lag or the slowest requests of this instance.
+	lag := a.Overload.GetLag()
+	ownerRetention := policy.EstimateOwnerRetention(retention, a.Settings.RetainedRevisionCount, max(a.store.GetRoundTrip()-overload.GetLagTime(lag), 0))
+	return min(age, overload.ExcludeLag(ownerRetention/2, lag))
 }
 
 func (d *dependencies) getMinExpiry() time.Duration {
