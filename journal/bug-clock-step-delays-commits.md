@@ -5,15 +5,24 @@
 **Cause.** When the [fleet's time](fleet-time.md) changes, commits wait for the difference until every member has noticed that. The time for it is two sample intervals and a second.
 The interval grew by 10 ms per member, to spare the references pings, so 600 members waited 13 s. A member that noticed late began its own 13 s.
 
-**Fix.** The interval grows by 2.5 ms per member, as that of the reports to the coordinator does. Until format 4, the wait still covers the samples of version 0.5.
+**Fix.** The interval grows by 1.25 ms per member, so up to 800 members wait 3 s, as a small fleet does. Until format 4, the wait still covers the samples of version 0.5.
 
-| 600 members in virtual time, `skew=3s` for 12 s | Seconds of delayed commits after the clocks are right again |
+If the time has moved back, commits then also wait until it has reached the last timestamp that another member may have taken. That adds the size of the change, which is at most 2 s.
+
+| 600 members, `skew=3s` | Seconds of delayed commits after a step |
 | --- | --- |
-| Before, one run | 14 |
-| Now, two runs | 7 with a change of almost 2 s; 0 in a run in which the steps delayed no commit at all |
+| 10 ms per member: virtual time, one run | 14 |
+| 2.5 ms: real machines, one run with a change of 0.35 s | 4 and 5 |
+| 2.5 ms: virtual time, one step in each direction with a change of 1.5 s | 3.5 and 7 |
+| **1.25 ms**: the same with a change of 1.6 s | 2.5 and 5.3 |
 
-**Cost.** While the step of one clock could change the median, each of the five references gets up to 400 pings per second instead of 100.
+**Cost.** While the step of one clock could change the median, each of the five references gets up to 800 pings per second instead of 100.
 
-**What remains.** The target is 5 s, and the wait still grows with the fleet. A version of the fleet's time in every message would spread a change at once, but an idle member would still need its pings.
+**What remains.** The target of 5 s is missed by up to 1 s if the fleet's time moves back by more than about 1.3 s.
+
+| Option | Verdict |
+| --- | --- |
+| A reference reports its former time for a minute after a step | Not built. After a step that corrects the clocks, members would disagree with store-only instances for that minute |
+| Members keep their time while no majority of the references agrees | Not built. It would avoid both changes, but a member that joins meanwhile must adopt the kept time, and clocks that never agree need a bound on its drift |
 
 **Tests.** `TestCommitsOfLargeFleetWaitUnderFiveSecondsAfterClockStep` and `TestTransitionOutlastsSamplesOfEarlierVersion`.

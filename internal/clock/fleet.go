@@ -19,8 +19,8 @@ const (
 	// A call to a reference asks for a reading if the last one is older than minSampleInterval. Without calls, a reference gets
 	// a ping after idleSampleInterval, or after UpdateInterval while the step of one clock could change the median.
 	minSampleInterval, idleSampleInterval = 250 * time.Millisecond, 10 * time.Second
-	// sampleIntervalPerMember limits these pings to 400 per second at each reference, in a fleet of any size.
-	sampleIntervalPerMember = 2500 * time.Microsecond
+	// sampleIntervalPerMember limits these pings to 800 per second at each reference, in a fleet of any size.
+	sampleIntervalPerMember = 1250 * time.Microsecond
 	// Version 0.5 compatibility: earlierIntervalPerMember is that version's sampleIntervalPerMember.
 	earlierIntervalPerMember = 10 * time.Millisecond
 	// sampleTimeout is how long a selection waits for a reference.
