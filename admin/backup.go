@@ -168,9 +168,7 @@ func (j *backupJob) startPass(ctx context.Context, passIndex int) (start passSta
 		}
 	}
 	if start.Header, err = j.createHeader(ctx, ExportOptions{History: j.plan.History, Since: ledger.Timestamp(start.Header.Timestamp)}); err == nil {
-		withHistory := start.Header
-		withHistory.History = true // The restore of an earlier pass needs the erased keys in any case.
-		start.ErasedKeys, err = listErasedKeys(ctx, j.engine, withHistory)
+		err = j.addErasedKeys(ctx, passIndex, &start)
 	}
 	if err == nil {
 		start.ErasedParts, err = j.plan.listErasedParts(ctx, removal.NewRemover(j.engine))
@@ -189,6 +187,11 @@ func (j *backupJob) exportParts(ctx context.Context, passIndex int, header expor
 	tasks := j.getPartTasks(j.plan, passIndex)
 	err := runPass(ctx, j.engine, header, func(pass *exportPass) error {
 		pass.isContinuation = isContinuation
+		if header.History {
+			if err := pass.loadLegacyTimestamp(ctx, j.engine); err != nil {
+				return err
+			}
+		}
 		return tasks.finishTasks(ctx, j.options.OnProgress, "parts saved", func(ctx context.Context, index int) (exportedPart, error) {
 			return j.exportPart(ctx, pass, passIndex, index)
 		})

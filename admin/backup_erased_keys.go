@@ -21,6 +21,21 @@ func (b backupStore) getErasedKeyPages(pages erasedKeyPages) typedTasks[[]export
 	return newTasks[[]exportErasedKey](b.client, pages.Count, pages.Prefix)
 }
 
+// addErasedKeys gives start, which has the new header and the other fields of the previous pass, the erased keys that no pass lists.
+func (j *backupJob) addErasedKeys(ctx context.Context, passIndex int, start *passStart) (err error) {
+	interval := start.Header
+	if passIndex > 1 && !j.plan.History && !start.HasEarlierErasedKeys {
+		first, err := j.getStartTask(0).loadResult(ctx, 0)
+		if err != nil {
+			return err
+		}
+		interval.Since = first.Header.Timestamp
+	}
+	start.HasEarlierErasedKeys = true
+	start.ErasedKeys, err = listErasedKeys(ctx, j.engine, interval)
+	return err
+}
+
 // storeErasedKeyPages leaves at most one page in start. The names are new, so that two attempts to start a pass do not mix their pages.
 func (b backupStore) storeErasedKeyPages(ctx context.Context, passIndex int, start *passStart) error {
 	all, pageCount := start.ErasedKeys, max(len(start.ErasedKeys)-1, 0)/erasedKeyPageSize

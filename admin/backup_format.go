@@ -24,6 +24,8 @@ type backupStore struct{ client *storeio.Client }
 type passStart struct {
 	Header     exportHeader      `json:"header"`
 	ErasedKeys []exportErasedKey `json:"erased_keys,omitempty"`
+	// HasEarlierErasedKeys means that this pass and the earlier ones list all erased keys since pass 0. Without history, version 0.5 lists none.
+	HasEarlierErasedKeys bool `json:"has_earlier_erased_keys,omitempty"`
 	// ErasedParts is the result of backupPlan.listErasedParts.
 	ErasedParts []int `json:"erased_parts,omitempty"`
 	// ErasedKeyPages has further ErasedKeys. Version 0.4 would ignore it, so the start then has envelope version 3.

@@ -49,7 +49,8 @@ type ExportReport struct {
 // the export continues with the changes since then, and so restores a state after that erasure. If that
 // happens twice, further erasures wait until the export has read everything.
 //
-// After an error the output lacks its last line, and ImportRecords refuses it.
+// After an error the output lacks its last line, and ImportRecords refuses it. The error
+// is ledger.ErrTooLarge if the history floors and erased keys exceed the memory limit of an import.
 func ExportRecords(ctx context.Context, db *ledger.DB, output io.Writer, options ExportOptions) (report ExportReport, err error) {
 	if options.AsOf != 0 && options.Since > options.AsOf {
 		return report, fmt.Errorf("%w: Since %d is after AsOf %d", ledger.ErrInvalidArgument, options.Since, options.AsOf)
@@ -80,6 +81,8 @@ type exportJob struct {
 	// hasPass means that a pass has been written. incompleteKeys are those of the last.
 	hasPass        bool
 	incompleteKeys []string
+	// incrementBudget has the metadata of the passes that are increments.
+	incrementBudget transfer.MemoryBudget
 }
 
 // writePass reports whether another pass must follow.
@@ -100,6 +103,14 @@ func (j *exportJob) writePass(ctx context.Context, output io.Writer) (isOvertake
 		}
 		if pass.encodedState, err = loadEncodedState(ctx, j.engine); err != nil {
 			return err
+		}
+		if pass.isFinal {
+			if err := pass.loadLegacyTimestamp(ctx, j.engine); err != nil {
+				return err
+			}
+		}
+		if header.Since != 0 {
+			pass.budget = &j.incrementBudget
 		}
 		pass.deletesNothing = !header.History && header.Since == 0
 		pass.isContinuation, pass.repeatedKeys = j.hasPass, j.incompleteKeys

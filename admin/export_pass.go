@@ -12,6 +12,7 @@ import (
 
 	"github.com/nuvola-fleet/ledger"
 	"github.com/nuvola-fleet/ledger/internal/engine"
+	"github.com/nuvola-fleet/ledger/internal/format/codec"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
 	"github.com/nuvola-fleet/ledger/internal/jobs/removal"
@@ -33,6 +34,10 @@ type exportPass struct {
 	progress      *progressCounter
 	// encodedLineage and encodedState are set in an export. A backup has them in passStart.
 	encodedLineage, encodedState []byte
+	// legacyTimestamp is one up to which no value has an envelope. It may be 0 if the exported catalog has that.
+	legacyTimestamp uint64
+	// budget, if set, has the metadata of the earlier passes that an import holds together with that of this one.
+	budget *transfer.MemoryBudget
 	// repeatedKeys were incomplete in the previous pass, so this one replaces them.
 	repeatedKeys []string
 	// isContinuation means that the previous pass of this call was overtaken.
@@ -56,6 +61,9 @@ func runPass(ctx context.Context, e *engine.Engine, header exportHeader, run fun
 	}
 	if pass.legacyImports, err = pass.reader.LoadLegacyImports(ctx); err != nil {
 		return err
+	}
+	if pass.reader.Partitions.Directory.Format.GetVersion() < codec.Format3 {
+		pass.legacyTimestamp = header.Timestamp
 	}
 	return run(pass)
 }
@@ -89,7 +97,7 @@ func (p *exportPass) writeExport(ctx context.Context, keys keyrange.Range, outpu
 		return transfer.Trailer{}, removals{}, err
 	}
 	ranges, foundByRange := transfer.CutRange(keys, starts), make([]removals, len(starts))
-	firstLine := &exportLine{Header: &p.header, ValueBase64: p.encodedLineage}
+	firstLine := &exportLine{Header: &p.header, ValueBase64: p.encodedLineage, Timestamp: min(p.legacyTimestamp, p.header.Timestamp)}
 	if p.encodedState != nil {
 		firstLine.Value = new(base64.StdEncoding.EncodeToString(p.encodedState))
 	}
@@ -107,7 +115,8 @@ func (p *exportPass) writeExport(ctx context.Context, keys keyrange.Range, outpu
 			if trailer.Continues = found.isOvertaken; p.isFinal && p.header.Since == 0 && trailer.RecordCount == 0 {
 				err = p.requireEarlierCommit(ctx)
 			}
-			return append(p.listRemovalLines(found), exportLine{Trailer: trailer}), err
+			lines = p.listRemovalLines(found)
+			return append(lines, exportLine{Trailer: trailer}), cmp.Or(err, p.checkImportLimits(firstLine, lines))
 		},
 	}.WriteLines(ctx, output)
 	return trailer, found, err

@@ -27,7 +27,8 @@ const flagDeletesNothing = tree.FlagUpdated
 // exportLine is one line of an export: a header, a record, a history floor, replaced keys, an erased key or a trailer.
 type exportLine struct {
 	// A ValueBase64 beside Header is the encoded directory.Lineage of the database, and a Value its inherit.State in base64.
-	// A Removal beside it says that the export has the gaps of all streams. Earlier releases ignore all three.
+	// A Removal beside it says that the export has the gaps of all streams. A Timestamp beside it is one up to
+	// which no value of a table has an envelope. Earlier releases ignore all four.
 	Header  *exportHeader     `json:"ledger_export,omitempty"`
 	Trailer *transfer.Trailer `json:"ledger_export_end,omitempty"`
 	// Floor with a Timestamp beside it is a trimmedValues. With a Removal beside it, it sets historyBounds.replacesWideErasures.

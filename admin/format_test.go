@@ -88,6 +88,9 @@ func checkFixture(t *testing.T, version int) {
 	} else {
 		expected = removeDatabaseID(expected)
 	}
+	if version == 2 { // The first line also states that no value up to the export's timestamp has an envelope.
+		expected = regexp.MustCompile(`^(.*("timestamp":\d+).*)\}\n`).ReplaceAllString(expected, "$1,$2}\n")
+	}
 	if version == 1 {
 		export = strings.NewReplacer(`"version":2`, `"version":1`, `,"legacy":true`, "").Replace(export)
 		// Its export follows the upgrade, which adds exactly one version: that of the catalog with its legacy timestamp.

@@ -91,3 +91,26 @@ func TestNewListingContinuesAfterAppendThatPrecedesImport(t *testing.T) {
 		}
 	})
 }
+
+func TestConsumerIsRefusedAfterImportReturnsDeletedAppendThatItHasPassed(t *testing.T) {
+	expectation := knownbug.ExpectFailure(t, "consumer-misses-returned-events")
+	synctest.Test(t, func(t *testing.T) {
+		ctx, store := t.Context(), memstore.NewStore()
+		db := openDatabase(t, store)
+		deleted, last := appendEvent(t, db), appendEvent(t, db)
+		export := exportDatabase(t, db, admin.ExportOptions{})
+		mustSucceed(t, getError(db.RunTransaction(ctx, func(tx *ledger.Tx) error {
+			tx.DeleteValue(deleted)
+			return nil
+		})))
+		if events, err := db.GetRange(ctx, ledger.Query{Prefix: "log/"}); err != nil || len(events) != 1 || events[0].Key != last {
+			t.Fatalf("events=%v err=%v, expected only %q", events, err, last)
+		}
+		mustSucceed(t, importFiles(ctx, store, admin.ImportOptions{}, export))
+		mustSucceed(t, getError(db.GetValue(ctx, deleted)))
+		if _, err := db.GetRange(ctx, ledger.Query{Prefix: "log/", After: last}); !errors.Is(err, ledger.ErrHistoryUnavailable) {
+			mustSucceed(t, err)
+			expectation.Errorf("the consumer has missed %q, expected ErrHistoryUnavailable", deleted)
+		}
+	})
+}

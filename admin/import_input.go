@@ -26,6 +26,8 @@ type historyBounds struct {
 	floors head.HistoryFloors
 	// timestamp is the highest of the export headers.
 	timestamp uint64
+	// legacyTimestamp is the result of exportLine.getLegacyTimestamp for the last of them.
+	legacyTimestamp uint64
 	// onlyHeader is set if the input is exactly one export. replaced has the keys that an incremental one holds completely.
 	onlyHeader *exportHeader
 	replaced   []head.HistoryFloor
@@ -73,13 +75,18 @@ func (s section) readRecords(wallTime uint64, isIncrement bool, visit func(tree.
 		return historyBounds{}, err
 	}
 	p.bounds.continues, p.bounds.lineCount = p.reader.Continues, p.reader.LineCount
-	// Only a header declares that no version is missing. A listing, for example, has none.
-	p.addFloor(head.HistoryFloor{Timestamp: p.maxPlainTimestamp})
-	if err := checkOverlaps(p.floors); err != nil {
+	if err := p.finishFloors(); err != nil {
 		return historyBounds{}, err
 	}
 	p.bounds.floors = p.bounds.floors.AddFloors(p.floors...)
 	return p.bounds, nil
+}
+
+// finishFloors follows the last line.
+func (p *inputParser) finishFloors() error {
+	// Only a header declares that no version is missing. A listing, for example, has none.
+	p.addFloor(head.HistoryFloor{Timestamp: p.maxPlainTimestamp})
+	return checkOverlaps(p.floors)
 }
 
 func (p *inputParser) addFloor(floor head.HistoryFloor) {
@@ -96,9 +103,10 @@ func (p *inputParser) parseLine(line *exportLine) error {
 	case line.ParentHeader != nil || line.ParentIndexes != nil:
 		return fmt.Errorf(`%w: this is the export of one parent, for Group.ImportParent or "ledger table import-parent"`, ledger.ErrInvalidArgument)
 	case line.Header != nil:
-		if header := line.Header; line.Removal == "" && header.Version > 1 && !header.History && header.Since == 0 { // Version 0.1 had no retention.
+		if line.lacksGaps() && line.Header.Version > 1 { // Version 0.1 had no retention.
 			p.possibleGap = &possibleGap{}
 		}
+		p.bounds.legacyTimestamp = line.getLegacyTimestamp()
 		return cmp.Or(p.parseHeader(line.Header, line.ValueBase64), p.parseState(line.Value))
 	case line.Trailer != nil:
 		err := p.markPossibleGap(tree.Entry{})

@@ -1,6 +1,8 @@
 package admin
 
 import (
+	"cmp"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -33,6 +35,23 @@ func (p *inputParser) admitFloor(line *exportFloor) (head.HistoryFloor, error) {
 // admitEnvelope must precede the decoding of body, which may be compressed.
 func (p *inputParser) admitEnvelope(body []byte) error {
 	return p.bounds.budget.ReserveMemory(payloadMemoryFactor * int(min(codec.GetPayloadSize(body), codec.MaxPayloadSize)))
+}
+
+// checkImportLimits returns ErrTooLarge if an import would refuse the metadata of the pass, which is in firstLine and lines.
+func (p *exportPass) checkImportLimits(firstLine *exportLine, lines []exportLine) error {
+	parser := &inputParser{isIncrement: true}
+	if p.budget != nil {
+		parser.bounds.budget = *p.budget
+		defer func() { *p.budget = parser.bounds.budget }()
+	}
+	err := parser.parseLine(firstLine)
+	for index := 0; index < len(lines) && err == nil; index++ {
+		err = parser.parseLine(&lines[index])
+	}
+	if err = cmp.Or(err, parser.finishFloors()); !errors.Is(err, ledger.ErrTooLarge) {
+		return nil
+	}
+	return fmt.Errorf("no import would accept this export, so use a new backup, whose parts have a limit each: %w", err)
 }
 
 // checkOverlaps takes O(n log n) time.

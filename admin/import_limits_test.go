@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+	"testing/synctest"
 
 	"github.com/nuvola-fleet/ledger"
 	"github.com/nuvola-fleet/ledger/admin"
@@ -45,4 +46,24 @@ func TestImportRefusesUnboundedMetadata(t *testing.T) {
 			t.Errorf("%s: err=%v, expected ErrDatabaseNotFound", name, err)
 		}
 	}
+}
+
+func TestExportFailsIfImportWouldRefuseItsMetadata(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const limit, keyCount, sizePerKey = 256 << 20, 20, 96
+		ctx, db := t.Context(), openDatabase(t, memstore.NewStore())
+		since := mustPutValue(t, db, "first", nil).Timestamp
+		for index := range keyCount {
+			key := fmt.Sprint("key", index)
+			mustPutValue(t, db, key, []byte("secret"))
+			mustPutValue(t, db, key, nil)
+			mustSucceed(t, db.EraseHistory(ctx, key, ledger.WithJobID(key)))
+		}
+		for freeSize, expected := range map[int]error{keyCount * sizePerKey: ledger.ErrTooLarge, 1 << 20: nil} {
+			var output strings.Builder
+			if err := admin.ExportAfterMetadata(ctx, db, &output, since, limit-freeSize); !errors.Is(err, expected) || strings.Contains(output.String(), "ledger_export_end") != (expected == nil) {
+				t.Errorf("freeSize=%d: err=%v, expected %v, and a last line only without an error", freeSize, err, expected)
+			}
+		}
+	})
 }

@@ -36,6 +36,12 @@ func (j *importJob) loadDatabase(ctx context.Context, job *load.Job) (starts []s
 		}
 		progress := newProgressCounter(j.options.OnProgress, "records imported", j.recordCount)
 		var previous tree.Entry
+		addVersion := func(entry tree.Entry) error {
+			return writers[max(slices.Index(starts, entry.Key[:1]), 0)].AddVersion(entry) // Jobs share the first partition.
+		}
+		if j.isWholeDatabase() {
+			addVersion = j.addLegacyTimestamp(j.bounds.timestamp, addVersion)
+		}
 		loadRecord := j.selectLoadedVersions(func(entry tree.Entry) error {
 			if isJobKey(entry.Key) && !j.isWholeDatabase() {
 				return nil
@@ -45,7 +51,7 @@ func (j *importJob) loadDatabase(ctx context.Context, job *load.Job) (starts []s
 			}
 			entry.Timestamp = selectTimestamp(entry.Timestamp, previous.Timestamp, job.Record.LoadTime)
 			previous = entry
-			return writers[max(slices.Index(starts, entry.Key[:1]), 0)].AddVersion(entry) // Jobs share the first partition.
+			return addVersion(entry)
 		})
 		err := j.rereadInput(ctx, func(entry tree.Entry) error {
 			if isCounted(entry) {

@@ -106,6 +106,9 @@ func (j *restoreJob) restorePart(ctx context.Context, partIndex int) (part resto
 	}
 	if err == nil {
 		filter := &asOfFilter{timestamp: j.getTimestamp(), visit: later.addVersion}
+		if !j.isSeed { // A standby follows the upgrade of its primary.
+			filter.visit = chain.addLegacyTimestamp(j.getTimestamp(), later.addVersion)
+		}
 		loadVersion := chain.selectLoadedVersions(func(version tree.Entry) error {
 			later.recordSuccessor(version)
 			return filter.addVersion(version)

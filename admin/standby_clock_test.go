@@ -11,6 +11,7 @@ import (
 	"github.com/nuvola-fleet/ledger"
 	"github.com/nuvola-fleet/ledger/admin"
 	"github.com/nuvola-fleet/ledger/internal/base/config"
+	"github.com/nuvola-fleet/ledger/internal/lab/knownbug"
 	"github.com/nuvola-fleet/ledger/objectstore"
 	"github.com/nuvola-fleet/ledger/objectstore/memstore"
 )
@@ -59,23 +60,26 @@ func TestPromotionWithWrongClockResumes(t *testing.T) {
 	})
 }
 
+// copyPreparers return the function that turns the present state of a source into the database in a store.
+var copyPreparers = map[string]func(*testing.T, *ledger.DB, objectstore.Store) func(){
+	"restore": func(t *testing.T, source *ledger.DB, store objectstore.Store) func() {
+		backup := memstore.NewStore()
+		backUpDatabase(t, source, backup, false)
+		return func() { mustSucceed(t, getError(admin.RestoreDatabase(t.Context(), store, backup, restoreOptions))) }
+	},
+	"import": func(t *testing.T, source *ledger.DB, store objectstore.Store) func() {
+		export := exportDatabase(t, source, admin.ExportOptions{})
+		return func() { mustSucceed(t, importFiles(t.Context(), store, admin.ImportOptions{}, export)) }
+	},
+	"forced promotion": func(t *testing.T, source *ledger.DB, store objectstore.Store) func() {
+		copyOnce(t, store, source)
+		return func() { promoteStandby(t, store, admin.PromoteOptions{Force: true}) }
+	},
+}
+
 // A commit timestamp is a fencing token. The source commits after the state that its copy gets.
 func TestCommitOfSlowClockFollowsLostCommitsOfSource(t *testing.T) {
-	for name, prepareCopy := range map[string]func(*testing.T, *ledger.DB, objectstore.Store) func(){
-		"restore": func(t *testing.T, source *ledger.DB, store objectstore.Store) func() {
-			backup := memstore.NewStore()
-			backUpDatabase(t, source, backup, false)
-			return func() { mustSucceed(t, getError(admin.RestoreDatabase(t.Context(), store, backup, restoreOptions))) }
-		},
-		"import": func(t *testing.T, source *ledger.DB, store objectstore.Store) func() {
-			export := exportDatabase(t, source, admin.ExportOptions{})
-			return func() { mustSucceed(t, importFiles(t.Context(), store, admin.ImportOptions{}, export)) }
-		},
-		"forced promotion": func(t *testing.T, source *ledger.DB, store objectstore.Store) func() {
-			copyOnce(t, store, source)
-			return func() { promoteStandby(t, store, admin.PromoteOptions{Force: true}) }
-		},
-	} {
+	for name, prepareCopy := range copyPreparers {
 		synctest.Test(t, func(t *testing.T) {
 			source, store := openDatabase(t, memstore.NewStore()), memstore.NewStore()
 			mustPutValue(t, source, "lease", nil)
@@ -89,4 +93,34 @@ func TestCommitOfSlowClockFollowsLostCommitsOfSource(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestCommitFollowsLostCommitsOfSourceWithFastClock(t *testing.T) {
+	bug := knownbug.ExpectFailure(t, "fencing-token-falls-after-restore")
+	for name, prepareCopy := range copyPreparers {
+		synctest.Test(t, func(t *testing.T) {
+			primary, store := memstore.NewStore(), memstore.NewStore()
+			source := openDatabase(t, primary)
+			mustPutValue(t, source, "lease", nil)
+			finishCopy := prepareCopy(t, source, store)
+			fast := openDatabase(t, primary, func(c *config.Config) { c.GetWallTime = func() time.Time { return time.Now().Add(time.Hour) } })
+			lost := mustPutValue(t, fast, "lease", nil).Timestamp
+			finishCopy()
+			if later := mustPutValue(t, openDatabase(t, store), "lease", nil).Timestamp; later <= lost {
+				bug.Errorf("%s: timestamp=%d, expected one above %d", name, later, lost)
+			}
+		})
+	}
+}
+
+// The primary may be lost, and its location in use again. That database must neither be stopped nor count as the fenced primary.
+func TestForcedPromotionBesideOtherDatabaseReportsNoFence(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		store, other := memstore.NewStore(), openDatabase(t, memstore.NewStore())
+		copyOnce(t, store, openDatabase(t, memstore.NewStore()))
+		if status, _ := promoteStandby(t, store, admin.PromoteOptions{Primary: other, Force: true}); !status.IsPromoted || status.IsPrimaryFenced {
+			t.Errorf("status=%+v, expected IsPromoted without IsPrimaryFenced", status)
+		}
+		mustPutValue(t, other, "key", nil)
+	})
 }

@@ -22,3 +22,6 @@ marker, although a later import has kept the events, and that a marker may refus
 **Tests.** `TestConsumerIsRefusedAfterJobWritesBehindItsPosition` and the other tests of `events_test.go`, and `TestConsumerIsRefusedAfterImportWritesBehindItsPosition`.
 
 **Cost.** 20,000 events take 10% to 15% longer: see [the design](job-ownership.md). A listing of events that are older than an expired event of their partition reads the history tree, in one more round trip if that is cold. A raw position cannot acknowledge a marker, so raw listings must pass the appends that precede the job with `Start`. A consumer that passes a deleted event still misses its return if no later event was written in between.
+
+**Still open.** That consumer, and one that read the event before its deletion, have the same position, and a raw position is only a key. A marker refuses both or neither, and refusing both would [end the paging of that stream for good](bug-raw-append-before-import-is-refused.md).
+`TestConsumerIsRefusedAfterImportReturnsDeletedAppendThatItHasPassed` is expected to fail.

@@ -22,8 +22,10 @@ an `EraseHistory` that had kept the restored value. The erasure log does not say
 
 A refused restore had also left the other parts in its location, with the index entries of the erased record. It now cancels its job, which empties them.
 
-**What remains.** A joined floor refuses every state that has a value in its range. A backup without history by version 0.5 does not record the erasures of single keys.
+**Third fix.** A backup without history by version 0.5 does not list the erasures of single keys. The first pass of this version now lists all since pass 0, from the erasure log of the source.
 
-**Test.** `TestEarlierRestoreReturnsNoErasedValue`, which fails on version 0.5.
+**What remains.** A joined floor refuses every state that has a value in its range. Until that pass, the backup has no trace of those erasures, and `--until` returns their values. Refusing every such restore was rejected, as above.
+
+**Test.** `TestEarlierRestoreReturnsNoErasedValue`, which fails on version 0.5. `TestEarlierRestoreFindsErasureThatVersion05HasNotListed` is expected to fail before that pass, and failed after it too.
 
 **Cost.** Such a restore also reads the later increments once, and is refused more often: in `TestRestoreAsOfBesideRemovalsIsExactOrRefused`, where a quarter of the calls are erasures, for most states.

@@ -8,6 +8,7 @@
 
 **Fix.** A load starts the clocks of its heads at the time of its start, and a forced promotion advances them to the present.
 
-**What remains.** The copy cannot know the timestamps that it has lost. A source that is still writable, or whose clocks were ahead of that time, can have issued a higher token.
+**What remains.** The copy cannot know the timestamps that it has lost. A source that is still writable, or whose clocks were ahead of that time, can have issued a higher token. No margin is a fix: for any margin, an instance with a faster clock can commit after the last backup, and the backup is the same without that commit.
+`TestCommitFollowsLostCommitsOfSourceWithFastClock` is expected to fail.
 
 **Test.** `TestCommitOfSlowClockFollowsLostCommitsOfSource`, which fails without the fix. **Cost.** A forced promotion writes every head, also those whose clocks had reached the checkpoint.

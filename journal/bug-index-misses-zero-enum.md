@@ -6,8 +6,8 @@
 
 **Cause.** An absent member had the empty text, whatever its type writes for its zero value.
 
-**Fix.** From format 4 on, the definition has that text. An index of format 3 keeps its definition, which version 0.5 needs, until `BuildIndex` converts it after the finalization: writers switch at a fence, and each affected record is put again. A drop and a rebuild was rejected, because reads and unique writes would fail meanwhile.
+**Fix.** From format 4 on, the definition has that text. An index of format 3 keeps its definition, which version 0.5 needs, until `BuildIndex` converts it after the finalization: writers switch at a fence, and each affected record gets its new entries. A drop and a rebuild was rejected, because reads and unique writes would fail meanwhile.
 
 **Test.** `TestAbsentFieldHasTextOfZeroValue` and `TestBuildAddsZeroTextsAfterFinalization` failed before.
 
-**Cost.** The conversion reads the table once, and gives each affected record a new version, which feeds show and retention counts from.
+**Cost.** The conversion reads the table once, and [rewrites the entries](bug-conversion-restarts-max-age.md) of each affected record.

@@ -26,7 +26,7 @@ A claim of version 0.5 counts as final until a later fence ends it, because its 
 **Second fix.** A model-run test found that a refused `read-only off` had already taken a new sequence number, so the next `read-only on` ended such a claim.
 The refusal now comes first, and makes the claim final (`TestRefusedReturnKeepsClaimOfEarlierRelease`).
 
-**What remains.** Nothing can fence a primary that the promoter cannot reach. `read-only off` of version 0.5 ignores the claim, and so does its `--force`.
+**What remains.** Nothing can fence a primary that the promoter cannot reach. Another database at its location counts as such a primary: a refusal would block the promotion after a loss, and the result reports no fence (`TestForcedPromotionBesideOtherDatabaseReportsNoFence`). `read-only off` of version 0.5 ignores the claim, and so does its `--force`.
 
 **Tests.** `TestReachablePrimaryHasOneSuccessorWithForce`, `TestPausedPromotionAndReturnToPrimaryLeaveOneWriter` and `TestForcedPromotionFencesWhatItReaches`.
 

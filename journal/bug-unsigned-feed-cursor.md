@@ -7,6 +7,8 @@ It takes a database that has had format 3 or earlier, or a copy of one. A databa
 
 **Cause.** Consumers store feed cursors for good, and those of version 0.5 must keep working. The database has no record of which it has issued, so a forged one equals a real one.
 
-**Considered.** Accepting only timestamps before finalization does not help, because a forger wants an early one. An operator's command that ends the acceptance would, once all consumers have saved a new cursor. That is a new feature.
+**Why no fix exists.** An unsigned cursor is a function of the database ID, the query and its timestamps, without a secret. For every timestamp before finalization, a consumer of version 0.5 may have stored exactly the text that a forger computes, and neither leaves a trace in the store. A rule that accepts the first accepts the second.
+
+**Considered.** Accepting only timestamps before finalization does not help while that history exists, because a forger wants an early one. It would also refuse the cursors of an instance that has not loaded the key yet. An operator's command that ends the acceptance would help, once all consumers have saved a new cursor. That is a new feature.
 
 **Test.** `TestUpgradedDatabaseRefusesForgedFeedCursor` is expected to fail.

@@ -6,6 +6,10 @@
 
 **Cause.** An untyped put stores the table's highest schema version, although the unchanged members have the former notation.
 
-**Still open.** Keeping the record's version is unsafe if a changed member has the newest notation, because a later put could discard parts of it. A fix needs the catalog to name the members of each version. It has not been tried.
+**Fix.** The catalog has the members that each version changes, by their JSON names. A put that alters none of those of later versions keeps the record's version. Keeping it always is unsafe: a later put could discard parts of a member in the newest notation.
 
-**Test.** `TestRecordInFormerNotationStaysWritableAfterUntypedPut` is expected to fail.
+**Still open.** An insert, or a put that alters such a member, may have either notation, and only the Go type can tell. It gets the highest version, so a former notation causes a refusal instead of a loss.
+
+**Test.** `TestRecordInFormerNotationStaysWritableAfterUntypedPut` failed before. `TestMemberThatUntypedPutAltersInFormerNotationStaysWritable` is expected to fail.
+
+**Cost.** The first write with a new schema version commits the catalog, as it did before.

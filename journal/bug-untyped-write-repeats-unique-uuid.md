@@ -8,8 +8,18 @@
 
 **Fix.** The catalog marks the indexed fields that a type decodes itself. An untyped write must give those a text that is known to be canonical: the record's old one, one in the index, that of the zero value, or a lower-case UUID for a type of 16 bytes that writes those. [How puts decide](put-proofs.md) has the options.
 
-**Still open.** A second model-run test found that the marks are missing in a table that an import has created without its declaration, and after version 0.5 has changed the catalog. `BuildIndex` now stores them. A typed write does so only if its instance has loaded the catalog without them.
+**Second fix.** A second model-run test found that the marks were missing in a table that an import had created without its declaration, and after version 0.5 had changed the catalog. No marks also meant a plain field.
+The catalog now has `""` for a plain string, so no marks means unknown. A tenant's export carries the marks. Without them, an untyped write infers a decoder from a zero text in the definition, and takes any text in a notation of a UUID for one.
 
-**Test.** `TestUntypedWriteNeedsCanonicalIndexValues` failed before. `TestUntypedWriteAfterLossOfDecoders` is expected to fail before its `BuildIndex`, and failed after it too.
+| Option for unknown marks | Result |
+| --- | --- |
+| Refuse every new string | It closes the hole. The command line could insert nothing beside an application of version 0.5, which never stores marks. Reasoned |
+| Refuse a text whose lower-case form is in the index | It misses the application's later write of that form. Reasoned |
+| Infer, and never store `""` | A plain field with capital UUIDs or MD5 digests would be refused for good. Reasoned |
+| Infer until a typed write or `BuildIndex` stores the marks | Chosen. The marks of two releases are merged: otherwise the first `""` would hide a later decoder |
 
-**Cost.** Any other new value of such a field needs the application. Records that were stored before are not found. A table of version 0.5 is protected from its first typed write or `BuildIndex` with this version on.
+**Still open.** While the marks are unknown, nothing tells a type that decodes other texts itself, such as one that folds the case of an address, from a plain string. A typed write stores them only if its instance has loaded the catalog without them.
+
+**Test.** `TestUntypedWriteNeedsCanonicalIndexValues`, `TestUntypedWriteAfterLossOfDecoders` and `TestImportKeepsDecoders` failed before. `TestUntypedWriteAfterLossOfCustomDecoder` is expected to fail.
+
+**Cost.** Any other new value of such a field needs the application. Records that were stored before are not found. In a table of version 0.5 with a declared index on a string, the first typed write commits the catalog once, and until then the command line refuses a UUID that is not in lower case with hyphens.

@@ -4,7 +4,10 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
+	"strings"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/nuvola-fleet/ledger"
 	"github.com/nuvola-fleet/ledger/admin"
@@ -80,6 +83,92 @@ func TestValueFromBeforeFormat3IsNoEnvelope(t *testing.T) {
 func TestValueFromBeforeFinalizationByVersion05IsNoEnvelope(t *testing.T) {
 	expectation := knownbug.ExpectFailure(t, "value-looks-like-envelope")
 	if text := requireResult(legacyTexts.LoadRecord(t.Context(), openWithLegacyValue(t, 3), "key"))(t).Value; text != legacyText {
+		expectation.Errorf("text=%s, expected %s", text, legacyText)
+	}
+}
+
+// copyLegacyDatabase returns the result of an import of the export of db, to which it applies editExport.
+func copyLegacyDatabase(t *testing.T, db *ledger.DB, hasHistory bool, editExport func(string) string) *ledger.DB {
+	var export strings.Builder
+	requireResult(admin.ExportRecords(t.Context(), db, &export, admin.ExportOptions{History: hasHistory}))(t)
+	store := memstore.NewStore()
+	requireResult(admin.ImportRecords(t.Context(), store, strings.NewReader(editExport(export.String())), admin.ImportOptions{JobID: "import"}))(t)
+	return openCopy(t, store)
+}
+
+func openCopy(t *testing.T, store *memstore.Store) *ledger.DB {
+	db := requireResult(ledger.OpenDatabase(t.Context(), store))(t)
+	t.Cleanup(func() { requireSuccess(t, db.Close(context.Background())) })
+	return db
+}
+
+// requireLegacyTextAndEnvelopes requires that db tells legacyText from a value that it stores with a schema version.
+func requireLegacyTextAndEnvelopes(t *testing.T, db *ledger.DB) {
+	t.Helper()
+	versioned := table.NewTable[string, int]("settings", table.InGroup(Orgs), table.WithSchemaVersion(1))
+	requireResult(commitWrites(t, db, func(tx *ledger.Tx) { versioned.PutRecord(tx, "other", 7) }))(t)
+	for key, expected := range map[string]string{"key": legacyText, "other": "7"} {
+		if text := requireResult(legacyTexts.LoadRecord(t.Context(), db, key))(t).Value; text != expected {
+			t.Errorf("key=%s text=%s, expected %s", key, text, expected)
+		}
+	}
+}
+
+func TestValueInBackupFromBeforeFormat3IsNoEnvelope(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx, db, backup := t.Context(), openWithLegacyValue(t, 2), memstore.NewStore()
+		backUp := func() ledger.Timestamp {
+			return requireResult(admin.BackUpDatabase(ctx, db, backup, admin.BackupOptions{History: true}))(t).Timestamp
+		}
+		restore := func(options admin.RestoreOptions) {
+			store := memstore.NewStore()
+			options.JobID = "restore"
+			requireResult(admin.RestoreDatabase(ctx, store, backup, options))(t)
+			requireLegacyTextAndEnvelopes(t, openCopy(t, store))
+		}
+		backUp()
+		time.Sleep(time.Second)
+		beforeUpgrade := requireResult(commitWrites(t, db, func(tx *ledger.Tx) {
+			engine.UnwrapHandle(tx).GetTransaction().AddWrite(head.Write{Operation: head.OperationPut, Key: legacyTexts.GetInternalKey("key"), Value: legacyText})
+		}))(t).Timestamp
+		restore(admin.RestoreOptions{})
+		time.Sleep(time.Second)
+		requireSuccess(t, admin.FinalizeUpgrade(ctx, db))
+		requireLegacyTextAndEnvelopes(t, db)
+		backUp()
+		restore(admin.RestoreOptions{})
+		restore(admin.RestoreOptions{AsOf: beforeUpgrade})
+	})
+}
+
+// removeSideFields leaves the first line of an export as version 0.4 writes it.
+func removeSideFields(export string) string {
+	header, _, _ := strings.Cut(export, "}")
+	_, rest, _ := strings.Cut(export, "\n")
+	return header + "}}\n" + rest
+}
+
+func TestValueInExportFromBeforeFormat3IsNoEnvelope(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		db := openWithLegacyValue(t, 2)
+		for _, hasHistory := range []bool{false, true} {
+			requireLegacyTextAndEnvelopes(t, copyLegacyDatabase(t, db, hasHistory, strings.Clone))
+		}
+		requireLegacyTextAndEnvelopes(t, copyLegacyDatabase(t, db, false, removeSideFields))
+
+		var export strings.Builder
+		requireResult(Orgs.ExportParent(t.Context(), openWithLegacyValue(t, 3), "key", &export, table.ExportOptions{}))(t) // It escapes nothing.
+		destination := ledgertest.OpenDatabase(t)
+		requireResult(Orgs.ImportParent(t.Context(), destination, "key", strings.NewReader(removeSideFields(export.String())), table.ImportOptions{JobID: "import"}))(t)
+		requireLegacyTextAndEnvelopes(t, destination)
+	})
+}
+
+// Versions 0.4 and 0.5 write the same first line in an export or a backup with history.
+func TestValueInExportWithHistoryByVersion04IsNoEnvelope(t *testing.T) {
+	expectation := knownbug.ExpectFailure(t, "value-looks-like-envelope")
+	db := copyLegacyDatabase(t, openWithLegacyValue(t, 2), true, removeSideFields)
+	if text := requireResult(legacyTexts.LoadRecord(t.Context(), db, "key"))(t).Value; text != legacyText {
 		expectation.Errorf("text=%s, expected %s", text, legacyText)
 	}
 }

@@ -5,11 +5,9 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/nuvola-fleet/ledger"
 	"github.com/nuvola-fleet/ledger/internal/lab/knownbug"
 	"github.com/nuvola-fleet/ledger/ledgertest"
 	"github.com/nuvola-fleet/ledger/table"
-	"github.com/nuvola-fleet/ledger/tuple"
 )
 
 // secondCount reads 30, its former notation, and writes "30s".
@@ -25,20 +23,42 @@ func (s *secondCount) UnmarshalJSON(data []byte) error {
 	return err
 }
 
-func TestRecordInFormerNotationStaysWritableAfterUntypedPut(t *testing.T) {
-	type probe struct {
-		Owner    string
-		Interval secondCount
-	}
-	bug, db := knownbug.ExpectFailure(t, "untyped-put-raises-schema-version"), ledgertest.OpenDatabase(t)
-	requireSuccess(t, putValue(t, db, table.NewTable[string, struct{ Interval int }]("probes"), struct{ Interval int }{30}))
-	probes := table.NewTable[string, probe]("probes", table.WithSchemaVersion(1, "Interval"))
+type probeSchedule struct {
+	Note     string
+	Interval secondCount `json:"every"`
+}
+
+type scheduledProbe struct {
+	Owner     string
+	Schedules []probeSchedule `json:"runs"`
+}
+
+// putAfterUntypedPut stores a record of version 0, replaces it by value without its type, and puts it with version 1, which has changedPath.
+func putAfterUntypedPut(t *testing.T, changedPath, value string) error {
+	t.Helper()
+	db := ledgertest.OpenDatabase(t)
+	requireSuccess(t, putValue(t, db, table.NewTableWithCodec[string]("probes", table.BytesCodec[string]{}), `{"runs":[{"every":30}]}`))
+	probes := table.NewTable[string, scheduledProbe]("probes", table.WithSchemaVersion(1, changedPath))
 	requireSuccess(t, insertZeroValue(t, db, probes, "other"))
-	untyped := requireResult(table.OpenCollection(t.Context(), db, "probes", table.KindTable))(t)
-	requireResult(db.RunTransaction(t.Context(), func(tx *ledger.Tx) error {
-		return untyped.ReplaceRecord(tx, tuple.Tuple{"key"}, []byte(`{"Owner":"bob","Interval":30}`))
-	}))(t)
-	if err := putValue(t, db, probes, probe{"carol", 30}); err != nil {
+	requireSuccess(t, replaceUntypedRecord(t, db, "probes", "key", value))
+	record := requireResult(probes.LoadRecord(t.Context(), db, "key"))(t).Value
+	record.Owner = "carol"
+	return putValue(t, db, probes, record)
+}
+
+func TestRecordInFormerNotationStaysWritableAfterUntypedPut(t *testing.T) {
+	for _, path := range []string{"Schedules[].Interval", "Schedules.Interval", "runs.every", "*.Interval"} {
+		requireSuccess(t, putAfterUntypedPut(t, path, `{"Owner":"bob","runs":[{"Note":"new","every":30}]}`))
+		// The type decodes this as 45 s, so a put over version 0 would discard a part of it.
+		for _, schedules := range []string{`{"every":"45ss"}`, `{"every":30},{"every":"45ss"}`} {
+			requireError(t, putAfterUntypedPut(t, path, `{"runs":[`+schedules+`]}`), table.ErrSchemaMismatch)
+		}
+	}
+}
+
+func TestMemberThatUntypedPutAltersInFormerNotationStaysWritable(t *testing.T) {
+	bug := knownbug.ExpectFailure(t, "untyped-put-raises-schema-version")
+	if err := putAfterUntypedPut(t, "Schedules.Interval", `{"runs":[{"every":45}]}`); err != nil {
 		requireError(t, err, table.ErrSchemaMismatch)
 		bug.Errorf("PutRecord: %v, expected a commit", err)
 	}

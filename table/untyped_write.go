@@ -34,7 +34,8 @@ func (c *UntypedCollection) InsertRecord(tx *ledger.Tx, key tuple.Tuple, value [
 	return c.addRecordWrite(tx, head.OperationInsert, key, value)
 }
 
-// ReplaceRecord is InsertRecord that replaces the whole value of an existing record. It reads that record.
+// ReplaceRecord is InsertRecord that replaces the whole value of an existing record. It reads that record,
+// and keeps its schema version unless value alters a member that a later version names.
 func (c *UntypedCollection) ReplaceRecord(tx *ledger.Tx, key tuple.Tuple, value []byte) error {
 	return c.addRecordWrite(tx, head.OperationPut, key, value)
 }
@@ -57,7 +58,11 @@ func (c *UntypedCollection) addRecordWrite(tx *ledger.Tx, operation head.Operati
 	}
 	state := indexing.GetWriteState(tx)
 	if operation != head.OperationDelete {
-		version, err := c.loadSchemaVersion(state)
+		table, err := state.LoadStoredTable(c.declaration)
+		if err != nil {
+			return err
+		}
+		version, err := loadSchemaVersion(state, table)
 		if err != nil {
 			return err
 		}
@@ -66,8 +71,9 @@ func (c *UntypedCollection) addRecordWrite(tx *ledger.Tx, operation head.Operati
 			if err != nil {
 				return err
 			}
-			_, oldVersion := recordvalue.CutVersion(old[0].Value)
-			version = max(version, oldVersion)
+			if !old[0].IsTombstone() {
+				version = table.SchemaChanges.SelectVersion(old[0].Value, string(value), version)
+			}
 		}
 		write.Value = recordvalue.AddVersion(string(value), version)
 	}
@@ -76,12 +82,12 @@ func (c *UntypedCollection) addRecordWrite(tx *ledger.Tx, operation head.Operati
 }
 
 // loadSchemaVersion returns the version of a value without a Go type. That may be in the newest notation, of which a lower version would let a put discard parts.
-func (c *UntypedCollection) loadSchemaVersion(state *indexing.RunState) (uint64, error) {
-	table, err := state.LoadStoredTable(c.declaration)
-	if err != nil || table.SchemaVersion == 0 {
-		return 0, err
+func loadSchemaVersion(state *indexing.RunState, table *catalog.StoredTable) (uint64, error) {
+	if table.SchemaVersion == 0 {
+		return 0, nil
 	}
-	if err = catalog.RequireFormat(state.Context, state.Engine, codec.Format3); errors.Is(err, ledger.ErrUpgradePending) {
+	err := catalog.RequireFormat(state.Context, state.Engine, codec.Format3)
+	if errors.Is(err, ledger.ErrUpgradePending) {
 		return 0, nil // No record has a version yet.
 	}
 	return table.SchemaVersion, err

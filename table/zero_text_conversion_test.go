@@ -152,22 +152,28 @@ func TestImportCreatesSparseIndexWithZeroTexts(t *testing.T) {
 	}
 }
 
-func TestUntypedWriteAfterLossOfDecoders(t *testing.T) {
-	bug, db, tasks := knownbug.ExpectFailure(t, "untyped-write-repeats-unique-uuid"), ledgertest.OpenDatabase(t), table.NewTable[int, rankedTask]("tasks")
-	byMachine := table.DeclareUniqueIndex[string](tasks, "machine", table.OnField("Machine"))
-	requireResult(commitWrites(t, db, func(tx *ledger.Tx) { tasks.InsertRecord(tx, 1, rankedTask{Machine: machineID{0xaa, 0xbb}}) }))(t)
-	editFirstIndex(t, db, func(index *catalog.StoredIndex) { index.Decoders = nil })
-	untyped := requireResult(table.OpenCollection(t.Context(), db, "tasks", table.KindTable))(t)
-	insertMachine := func(key int, prefix string) error {
-		return getError(db.RunTransaction(t.Context(), func(tx *ledger.Tx) error {
-			return untyped.InsertRecord(tx, tuple.Tuple{key}, []byte(`{"Machine":"`+prefix+`0000-0000-0000-0000-000000000000"}`))
-		}))
+func TestConversionKeepsVersionsOfRecords(t *testing.T) {
+	for name, options := range map[string][]table.IndexOption{"unversioned": nil, "versioned": {table.WithPagination()}} {
+		t.Run(name, func(t *testing.T) {
+			runDeployment(t, 2, func(t *testing.T, d deployment) {
+				ctx, db, tasks := t.Context(), d.openDatabase(), table.NewTable[int, rankedTask]("tasks")
+				byRank := table.DeclareIndex[string](tasks, "rank", append(options, table.OnField("Rank"))...)
+				requireSuccess(t, byRank.BuildIndex(ctx, db, table.BuildOptions{}))
+				removeZeroTexts(t, db)
+				requireSuccess(t, insertZeroValue(t, db, tasks, 1))
+				expected, zeroText := requireResult(tasks.LoadRecord(ctx, db, 1))(t), string(requireResult(rank(false).MarshalText())(t))
+				requireSuccess(t, byRank.BuildIndex(ctx, db, table.BuildOptions{}))
+				// MaxAge and conditions on a version use this timestamp.
+				page := requireResult(byRank.ListPage(ctx, d.openDatabase(), table.Query{Prefix: tuple.Tuple{zeroText}}, ""))(t)
+				if len(page.Records) != 1 || page.Records[0].Timestamp != expected.Timestamp {
+					t.Errorf("records=%+v, expected only %+v", page.Records, expected)
+				}
+				if faultCount := requireResult(tasks.VerifyIndexes(ctx, db))(t).FaultCount; faultCount != 0 {
+					t.Errorf("FaultCount=%d, expected 0", faultCount)
+				}
+			})
+		})
 	}
-	if err := insertMachine(2, "AAbb"); err == nil {
-		bug.Errorf("the repeated UUID has committed, expected ErrSchemaMismatch")
-	}
-	requireSuccess(t, byMachine.BuildIndex(t.Context(), db, table.BuildOptions{}))
-	requireError(t, insertMachine(3, "aaBB"), table.ErrSchemaMismatch)
 }
 
 func TestIndexedTextFieldBecomesPointer(t *testing.T) {

@@ -11,6 +11,7 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/engine"
 	"github.com/nuvola-fleet/ledger/internal/format/indexfield"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
+	"github.com/nuvola-fleet/ledger/internal/format/recordvalue"
 	"github.com/nuvola-fleet/ledger/internal/format/tree"
 	"github.com/nuvola-fleet/ledger/table/tabletype"
 )
@@ -60,6 +61,8 @@ type StoredTable struct {
 	Dropped []DroppedIndex `json:"dropped,omitempty"`
 	// SchemaVersion is the highest schema version of a record.
 	SchemaVersion uint64 `json:"schema_version,omitempty"`
+	// SchemaChanges has the members that the schema versions change.
+	SchemaChanges recordvalue.ChangeList `json:"schema_changes,omitzero"`
 	// Float64Positions has the elements of the key that a writer has declared as float64.
 	Float64Positions []int `json:"float64_positions,omitempty"`
 	// DropVersion, if set, is the version of the catalog in which DropTable began.
@@ -96,7 +99,7 @@ type StoredIndex struct {
 	Conversion      IndexConversion `json:"conversion,omitzero"`
 	// HasReaders is set in an aggregate whose drop began when it was ready. Writes then keep its totals exact.
 	HasReaders bool `json:"has_readers,omitempty"`
-	// Decoders is the result of indexfield.Definition.GetDecoders in a program that has written the table.
+	// Decoders is the result of indexfield.Definition.GetDecoders in a program that has written the table. It is nil if none has recorded it.
 	Decoders []indexfield.Decoder `json:"decoders,omitempty"`
 }
 
@@ -129,6 +132,7 @@ func (c *Catalog) AddTable(d *TableDeclaration) {
 	table := &StoredTable{KeyType: d.KeyType, Float64Positions: d.Float64Positions}
 	if d.Values != nil {
 		table.SchemaVersion = d.Values.Version
+		table.SchemaChanges.AddChanges(d.Values)
 	}
 	for _, index := range d.GetIndexes() {
 		c.AddIndex(table, index, tabletype.IndexReady)

@@ -3,6 +3,8 @@ package catalog
 import (
 	"context"
 	"errors"
+	"fmt"
+	"strings"
 
 	"github.com/nuvola-fleet/ledger"
 	"github.com/nuvola-fleet/ledger/internal/engine"
@@ -52,6 +54,13 @@ func LoadLegacyTimestamp(ctx context.Context, e *engine.Engine) (uint64, error) 
 	}
 	cache.legacyTimestamp.Store(new(c.LegacyTimestamp))
 	return c.LegacyTimestamp, nil
+}
+
+// AddLegacyTimestamp gives version, a version of the catalog, timestamp as its Catalog.LegacyTimestamp, unless it has one.
+func AddLegacyTimestamp(version *tree.Entry, timestamp uint64) {
+	if c, err := DecodeCatalog(*version); err == nil && timestamp != 0 && c.LegacyTimestamp == 0 && !version.IsTombstone() {
+		version.Value = fmt.Sprintf(`%s,"legacy_timestamp":%d}`, strings.TrimSuffix(strings.TrimSpace(version.Value), "}"), timestamp)
+	}
 }
 
 // StoreLegacyTimestamp is a step of the upgrade to format 3. It follows the last commit of version 0.4.

@@ -6,9 +6,10 @@ import (
 	"slices"
 
 	"github.com/nuvola-fleet/ledger/internal/engine"
+	"github.com/nuvola-fleet/ledger/internal/format/indexfield"
 )
 
-// The catalog records what a writer without the table's Go type needs to know of it: StoredTable.SchemaVersion,
+// The catalog records what a writer without the table's Go type needs to know of it: StoredTable.SchemaVersion, StoredTable.SchemaChanges,
 // StoredTable.Float64Positions and StoredIndex.Decoders. Version 0.5 drops them when it changes the catalog, so each write restores what is missing.
 
 // RecordNotation returns when the catalog has schemaVersion, or a higher one, and what d knows of its keys and indexes.
@@ -16,7 +17,7 @@ func RecordNotation(ctx context.Context, e *engine.Engine, d *TableDeclaration, 
 	cache := GetCatalogCache(e)
 	isRecorded := func(c *Catalog) bool {
 		table, err := c.GetTable(d) // After a drop, the fence refuses the write.
-		return err != nil || table.SchemaVersion >= schemaVersion && !slices.ContainsFunc(d.GetIndexes(), table.lacksDecoders) &&
+		return err != nil || table.SchemaVersion >= schemaVersion && table.SchemaChanges.HasVersionOf(d.Values) && !slices.ContainsFunc(d.GetIndexes(), table.lacksDecoders) &&
 			!slices.ContainsFunc(d.Float64Positions, func(position int) bool { return !slices.Contains(table.Float64Positions, position) })
 	}
 	if isRecorded(cache.Newest.Load()) {
@@ -35,10 +36,12 @@ func RecordNotation(ctx context.Context, e *engine.Engine, d *TableDeclaration, 
 		}
 		table := c.Tables[d.Name]
 		table.SchemaVersion = max(table.SchemaVersion, schemaVersion)
+		table.SchemaChanges.AddChanges(d.Values)
 		table.Float64Positions = slices.Compact(slices.Sorted(slices.Values(slices.Concat(table.Float64Positions, d.Float64Positions))))
 		for _, index := range d.GetIndexes() {
 			if table.lacksDecoders(index) {
-				table.FindIndex(index.Name).Decoders = index.Fields.GetDecoders()
+				stored := table.FindIndex(index.Name)
+				stored.Decoders = indexfield.MergeDecoders(stored.Decoders, index.Fields.GetDecoders())
 			}
 		}
 		return true, nil
@@ -51,7 +54,7 @@ func (t *StoredTable) lacksDecoders(d *IndexDeclaration) bool {
 		return false
 	}
 	stored := t.FindIndex(d.Name)
-	return stored != nil && stored.Decoders == nil && d.matchesDefinition(stored.Definition)
+	return stored != nil && indexfield.LacksDecoders(stored.Decoders, d.Fields.GetDecoders()) && d.matchesDefinition(stored.Definition)
 }
 
 // EncodeAsFormat3 returns the JSON of c without the parts that version 0.5 does not write.

@@ -40,6 +40,15 @@ type recordChange struct {
 
 func (s *RunState) AddRecordWrite(table *catalog.TableDeclaration, write head.Write, isReplacement bool) {
 	s.Transaction.AddWrite(write)
+	s.addChange(table, write, isReplacement)
+}
+
+// ReindexRecord makes the run replace the entries and the manifest of record, which it has read, and store no new version of that.
+func (s *RunState) ReindexRecord(table *catalog.TableDeclaration, record tree.Entry) {
+	s.addChange(table, head.Write{Operation: head.OperationPut, Key: record.Key, Value: record.Value}, true)
+}
+
+func (s *RunState) addChange(table *catalog.TableDeclaration, write head.Write, isReplacement bool) {
 	change := s.ChangesByKey[write.Key]
 	if change == nil {
 		if s.ChangesByKey == nil {

@@ -53,7 +53,7 @@ func (s *RunState) requireCanonicalValues(change *recordChange) error {
 	}
 	for _, index := range change.bound.ListIndexesAndAggregates() {
 		stored := table.FindIndex(index.Name)
-		if index.Fields == nil || stored == nil || stored.Decoders == nil {
+		if index.Fields == nil || stored == nil {
 			continue
 		}
 		entries, err := change.bound.ComputeEntries([]*catalog.BoundIndex{index}, change.final)

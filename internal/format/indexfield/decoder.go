@@ -1,10 +1,13 @@
 package indexfield
 
 import (
+	"cmp"
 	"encoding"
 	"encoding/json"
+	"errors"
 	"reflect"
 	"regexp"
+	"slices"
 	"time"
 
 	"github.com/nuvola-fleet/ledger/internal/format/jsontype"
@@ -24,7 +27,13 @@ const (
 	DecoderCustom Decoder = "custom"
 )
 
-var uuidPattern = regexp.MustCompile(`^[0-9a-f]{8}(-[0-9a-f]{4}){3}-[0-9a-f]{12}$`)
+const zeroUUID = "00000000-0000-0000-0000-000000000000"
+
+var (
+	uuidPattern = regexp.MustCompile(`^[0-9a-f]{8}(-[0-9a-f]{4}){3}-[0-9a-f]{12}$`)
+	// anyUUIDPattern also has the notations with capitals, without hyphens, in braces and as a URN.
+	anyUUIDPattern = regexp.MustCompile(`^(?i)(urn:uuid:)?\{?([0-9a-f]-?){32}\}?$`)
+)
 
 func classifyDecoder(t jsontype.Type) Decoder {
 	if !t.HasOwnDecoder() || t.Go == reflect.TypeFor[time.Time]() || t.Go == reflect.TypeFor[json.RawMessage]() {
@@ -50,7 +59,8 @@ func marshalText(value reflect.Value) string {
 	return ""
 }
 
-// GetDecoders returns the Decoder of each field. It returns nil if d is nil, is not from ResolveSources, or has only DecoderPlain.
+// GetDecoders returns the Decoder of each field. It returns nil if d is nil or is from ParseDefinition,
+// or if it has only DecoderPlain and no string of the value.
 func (d *Definition) GetDecoders() []Decoder {
 	if d == nil {
 		return nil
@@ -58,11 +68,61 @@ func (d *Definition) GetDecoders() []Decoder {
 	return d.decoders
 }
 
+// WithDecoders returns d with the result of GetDecoders in another database, which has one Decoder for each field.
+func (d *Definition) WithDecoders(decoders []Decoder) (*Definition, error) {
+	isUnknown := func(decoder Decoder) bool {
+		return decoder != DecoderPlain && decoder != DecoderUUID && decoder != DecoderCustom
+	}
+	if d == nil || len(decoders) != len(d.fields) || slices.ContainsFunc(decoders, isUnknown) {
+		return nil, errors.New(`expected one of the decoders "", "uuid" and "custom" for each field`)
+	}
+	fields := slices.Clone(d.fields)
+	for position := range fields {
+		fields[position].decoder, fields[position].isResolved = decoders[position], true
+	}
+	return NewDefinition(fields)
+}
+
+// LacksDecoders reports whether MergeDecoders would change stored.
+func LacksDecoders(stored, declared []Decoder) bool {
+	for position, decoder := range declared {
+		if position >= len(stored) || stored[position] == DecoderPlain && decoder != DecoderPlain {
+			return true
+		}
+	}
+	return false
+}
+
+// MergeDecoders returns declared with those of stored that are not DecoderPlain. Two releases may have different types for one field.
+func MergeDecoders(stored, declared []Decoder) []Decoder {
+	merged := slices.Clone(declared)
+	for position := range min(len(stored), len(merged)) {
+		merged[position] = cmp.Or(stored[position], merged[position])
+	}
+	return merged
+}
+
+// inferDecoder returns the Decoder that the definition of f and its text in a new record suggest.
+func (f *Field) inferDecoder(text string) Decoder {
+	switch {
+	case f.zeroText == zeroUUID || f.isValueText() && f.zeroText == "" && anyUUIDPattern.MatchString(text):
+		return DecoderUUID
+	case f.zeroText != "":
+		return DecoderCustom
+	}
+	return DecoderPlain
+}
+
 // IsCanonical reports whether the index value encoded is known to have only canonical texts, if its fields have decoders.
+// If those are nil, no program has recorded them, and it infers them.
 func (d *Definition) IsCanonical(encoded string, decoders []Decoder) bool {
 	elements, _ := tuple.DecodeTuple(encoded) // It is a result of ComputeValues.
-	for position, decoder := range decoders[:min(len(decoders), len(elements))] {
-		text, _ := elements[position].(string)
+	for position, element := range elements {
+		text, _ := element.(string)
+		decoder := d.fields[position].inferDecoder(text)
+		if position < len(decoders) {
+			decoder = decoders[position]
+		}
 		isZero := text != "" && text == d.fields[position].zeroText
 		if decoder != DecoderPlain && !isZero && (decoder != DecoderUUID || text != "" && !uuidPattern.MatchString(text)) {
 			return false

@@ -51,8 +51,9 @@ type Field struct {
 	transforms []Transform
 	// zeroText is the result of MarshalText for the zero value of the field's type, which an absent or null member has. It needs format 4.
 	zeroText string
-	// decoder is not a part of the definition's text, because no index value depends on it.
-	decoder Decoder
+	// decoder is not a part of the definition's text, because no index value depends on it. It is known only if isResolved is set.
+	decoder    Decoder
+	isResolved bool
 }
 
 // getSharedPath returns the path up to its last multivalued step.
@@ -63,6 +64,9 @@ func (f *Field) getSharedPath() []step {
 	}
 	return path
 }
+
+// isValueText reports whether f is a string in the record's value.
+func (f *Field) isValueText() bool { return !f.isInKey && f.elementType == "string" }
 
 const quotedText = "quoted"
 
@@ -137,7 +141,9 @@ func NewDefinition(fields []Field) (*Definition, error) {
 		texts, d.usesValue = append(texts, field.String()), d.usesValue || !field.isInKey
 	}
 	d.text = strings.Join(texts, ",")
-	if slices.ContainsFunc(fields, func(field Field) bool { return field.decoder != DecoderPlain }) {
+	if slices.ContainsFunc(fields, func(field Field) bool {
+		return field.decoder != DecoderPlain || field.isResolved && field.isValueText()
+	}) {
 		for _, field := range fields {
 			d.decoders = append(d.decoders, field.decoder)
 		}

@@ -69,7 +69,7 @@ func ResolveSources(sources []Source, keyType, valueType, indexType reflect.Type
 	fields := make([]Field, len(sources))
 	for position, source := range sources {
 		field, target := &fields[position], targets[position].goType
-		field.isInKey, field.transforms = source.IsInKey, source.Transforms
+		field.isInKey, field.transforms, field.isResolved = source.IsInKey, source.Transforms, true
 		field.elementType, field.size = describeType(target)
 		names, err := jsontype.SplitPath(source.Path)
 		if err != nil {

@@ -24,9 +24,9 @@ type Schema struct {
 
 // Change says that the member at Path has another notation, or no meaning, from Version on.
 type Change struct {
-	Version uint64
+	Version uint64 `json:"version"`
 	// Path has the steps of jsontype.SplitPath. The step "*" selects every member of an object.
-	Path []string
+	Path []string `json:"path"`
 }
 
 // LossError refuses a put that could lose a part of the stored value.

@@ -11,7 +11,6 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/catalog"
 	"github.com/nuvola-fleet/ledger/internal/engine"
 	"github.com/nuvola-fleet/ledger/internal/format/codec"
-	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/format/tree"
 	"github.com/nuvola-fleet/ledger/internal/indexing"
 	"github.com/nuvola-fleet/ledger/internal/jobs"
@@ -107,7 +106,7 @@ func rewriteAffectedRecords(ctx context.Context, e *engine.Engine, index *catalo
 	})
 }
 
-// rewriteRecords puts the unchanged value of each of keys whose manifest has other values than index computes.
+// rewriteRecords replaces the entries of each of keys whose manifest has other values than index computes. A put would restart its MaxAge.
 func rewriteRecords(ctx context.Context, e *engine.Engine, index *catalog.BoundIndex, keys []string) error {
 	_, err := jobs.CommitTransaction(ctx, e, func(run *engine.Run) error {
 		records, err := catalog.ReadStoredRecords(run.Context, run.Transaction, keys, func(int) bool { return true })
@@ -117,7 +116,7 @@ func rewriteRecords(ctx context.Context, e *engine.Engine, index *catalog.BoundI
 		for _, record := range records {
 			position := record.Manifest.FindSection(index)
 			if !record.IsTombstone() && (position < 0 || !slices.Equal(record.Manifest[position].Values, computeValues(index, record.Entry))) {
-				indexing.GetRunState(run).AddRecordWrite(index.Table, head.Write{Operation: head.OperationPut, Key: record.Key, Value: record.Value}, true)
+				indexing.GetRunState(run).ReindexRecord(index.Table, record.Entry)
 			}
 		}
 		return err

@@ -46,7 +46,7 @@ func WriteExport(ctx context.Context, r *recordremoval.RecordRange, db *ledger.D
 		Header: &parentLine{Header: header, Indexes: map[string][]json.RawMessage{allGapsField: {}}}, RangeCount: len(keys),
 		EncodeRange: func(ctx context.Context, index int, lines *transfer.Encoder[parentLine]) error {
 			scan := *snapshot // Each concurrent scan needs its own finder.
-			encoder := &parentEncoder{lines: lines, parent: r.Parent}
+			encoder := &parentEncoder{lines: lines, parent: r.Parent, catalog: snapshot.Finder.Catalog}
 			if err := scan.visitRecords(ctx, keys[index], encoder.writeRecord); err != nil {
 				return err
 			}

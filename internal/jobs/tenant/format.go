@@ -95,8 +95,9 @@ func formatTuple(elements tuple.Tuple) json.RawMessage {
 
 // parentEncoder encodes the ascending records of whole collections.
 type parentEncoder struct {
-	lines  *transfer.Encoder[parentLine]
-	parent *recordremoval.ParentScope
+	lines   *transfer.Encoder[parentLine]
+	parent  *recordremoval.ParentScope
+	catalog *catalog.Catalog
 	// The keys of the current collection start with prefix.
 	kind   tabletype.Kind
 	prefix string
@@ -131,7 +132,9 @@ func (e *parentEncoder) beginCollection(record *ParentRecord) error {
 	if e.prefix != "" && strings.HasPrefix(record.Key, e.prefix) {
 		return nil
 	}
-	return e.lines.EncodeMetadata(e.selectCollection(record))
+	line := e.selectCollection(record)
+	line.Indexes = formatDecoders(e.catalog.Tables[line.Collection.Name], record.indexes)
+	return e.lines.EncodeMetadata(line)
 }
 
 // selectCollection makes the collection of record current, and returns its header.

@@ -11,6 +11,7 @@ import (
 	"github.com/nuvola-fleet/ledger"
 	"github.com/nuvola-fleet/ledger/internal/catalog"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
+	"github.com/nuvola-fleet/ledger/internal/format/recordvalue"
 	"github.com/nuvola-fleet/ledger/internal/format/tree"
 	"github.com/nuvola-fleet/ledger/internal/format/tupletext"
 	"github.com/nuvola-fleet/ledger/internal/jobs/recordremoval"
@@ -33,7 +34,7 @@ type ParentParser struct {
 	parent *recordremoval.ParentScope
 	// Begin receives the header.
 	Begin    func(*ParentHeader) error
-	addTable func(tabletype.CollectionInfo) error
+	addTable func(*catalog.TableDeclaration) error
 	visit    func(ParentRecord) error
 	// streams receives the events and gaps of the logs.
 	streams transfer.StreamImport
@@ -68,7 +69,7 @@ func (p *ParentParser) parseLine(line *parentLine) error {
 	case line.Header != nil:
 		return p.parseHeader(line.Header, line.Indexes[allGapsField] != nil)
 	case line.Collection != nil:
-		if err := p.parseCollection(line.Collection); err != nil {
+		if err := p.parseCollection(line); err != nil {
 			return err
 		}
 		return p.parseExpiries(line)
@@ -88,12 +89,13 @@ func (p *ParentParser) parseHeader(header *ParentHeader, hasAllGaps bool) error 
 	return p.Begin(header)
 }
 
-func (p *ParentParser) parseCollection(header *collectionHeader) error {
+func (p *ParentParser) parseCollection(line *parentLine) error {
+	header := line.Collection
 	name, isMember := strings.CutPrefix(header.Name, p.parent.GroupName+"/")
 	if header.Kind = tabletype.Kind(strings.ToLower(string(header.Kind))); !isMember || !catalog.IsValidName(name) || catalog.KindTags[header.Kind] == "" {
 		return newInputError("found the %.20q %.200q, expected a table, log or counter of group %q", header.Kind, header.Name, p.parent.GroupName)
 	}
-	if err := p.admitCollection(header); err != nil {
+	if err := p.admitCollection(header, len(line.Indexes[expiredField]) > 0); err != nil {
 		return err
 	}
 	p.collection, p.prefix, p.valueTypes = header, p.parent.Prefix+catalog.KindTags[header.Kind]+catalog.EncodeName(name), nil
@@ -106,16 +108,24 @@ func (p *ParentParser) parseCollection(header *collectionHeader) error {
 		}
 		info.Indexes, p.valueTypes = append(info.Indexes, next), append(p.valueTypes, d.ValueTypes)
 	}
-	if header.Kind == tabletype.KindTable {
-		return p.addTable(info)
+	if header.Kind != tabletype.KindTable {
+		return nil
 	}
-	return nil
+	table := catalog.NewStoredDeclaration(info)
+	if err := parseDecoders(table, line); err != nil {
+		return err
+	}
+	return p.addTable(table)
 }
 
-// admitCollection reserves memory for the tables that addTable keeps.
-func (p *ParentParser) admitCollection(header *collectionHeader) error {
+// admitCollection reserves memory for the tables that addTable keeps. An export repeats the line of a log for each of its streams
+// that has an expiry. That costs what an event of the stream does, which has no limit either.
+func (p *ParentParser) admitCollection(header *collectionHeader, isExpiry bool) error {
 	if max(len(header.KeyTypes), len(header.Indexes)) > maxHeaderListLength {
 		return fmt.Errorf("%w: the collection has %d key types and %d indexes, the limit is %d", ledger.ErrTooLarge, len(header.KeyTypes), len(header.Indexes), maxHeaderListLength)
+	}
+	if isExpiry && header.Kind == tabletype.KindLog {
+		return nil
 	}
 	size := itemMemorySize * (1 + len(header.KeyTypes) + len(header.Indexes))
 	for _, keyType := range header.KeyTypes {
@@ -152,6 +162,10 @@ func (p *ParentParser) parseRecord(line *parentLine) (err error) {
 		if err := p.parseIndexValues(line, &record); err != nil {
 			return err
 		}
+	}
+	// Only an export of version 0.4 or earlier lacks allGapsField. Those have no envelopes.
+	if line.Key != nil && p.collection.Kind == tabletype.KindTable && p.streams.MayLackGaps {
+		record.Value = recordvalue.AddVersion(record.Value, 0)
 	}
 	p.lastKey, p.hasCollectionRecord = record.Key, p.hasCollectionRecord || line.Key != nil
 	if line.Key != nil && p.collection.Kind == tabletype.KindLog {

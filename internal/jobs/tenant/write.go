@@ -67,21 +67,20 @@ func (w *ParentWriter) Close(ctx context.Context) {
 	}
 }
 
-// addExportedTable makes w create the table of info if the database lacks it.
-func (w *ParentWriter) addExportedTable(info tabletype.CollectionInfo) error {
-	exported := catalog.NewStoredDeclaration(info)
+// addExportedTable makes w create the table exported if the database lacks it.
+func (w *ParentWriter) addExportedTable(exported *catalog.TableDeclaration) error {
 	exported.BuildIndexIfEmpty = schema.BuildIndexIfEmpty
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	if d := cmp.Or(w.declared[info.Name], exported); w.Catalog.Tables[d.Name] == nil {
+	if d := cmp.Or(w.declared[exported.Name], exported); w.Catalog.Tables[d.Name] == nil {
 		w.Catalog.AddTable(d)
 		w.newTables = append(w.newTables, d)
 	}
-	if schema.GetTableState(w.Catalog, info.Name) == schema.TargetDropping {
+	if schema.GetTableState(w.Catalog, exported.Name) == schema.TargetDropping {
 		return exported.NewDroppedError()
 	}
-	if stored := w.Catalog.Tables[info.Name]; stored.KeyType != exported.KeyType {
-		return fmt.Errorf("%w: table %q has the key %s in the export, and %s in the database", catalog.ErrSchemaMismatch, info.Name, exported.KeyType, stored.KeyType)
+	if stored := w.Catalog.Tables[exported.Name]; stored.KeyType != exported.KeyType {
+		return fmt.Errorf("%w: table %q has the key %s in the export, and %s in the database", catalog.ErrSchemaMismatch, exported.Name, exported.KeyType, stored.KeyType)
 	}
 	return nil
 }
