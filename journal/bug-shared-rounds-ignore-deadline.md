@@ -17,5 +17,22 @@ In an independent test, 400 instances with a timeout of 1 s delayed unrelated co
 The same finder showed that the waiter case of `TestTimedOutSnapshotIsRetryableAndLeavesNoRound` passed without the cleanup: the batch's leader was another
 snapshot, which ended the same shared round. The leader now ends no round. Both roles run with an own and a shared round, and all four cases fail without the cleanup.
 
-**Open: a rare timeout remains.** `TestSharedRoundsLeaveTimeBeforeDeadline` fails 3 of 300 runs, and 3 of 600 on version 0.5. The slow reader has then waited for the store for
-about 5 s of its 12 s. The cause has not been traced. `selectRoundGroup` is the first suspect, because the wait for a group's end ignores the deadline.
+## Two rare timeouts
+
+**Fixed.** **Found by** CI. `TestSharedRoundsLeaveTimeBeforeDeadline` failed 7 of 845 runs, and 3 of 600 on version 0.5.
+The first guess, that the wait for a group's end ignores the deadline, was wrong: the failing calls waited as long as the others.
+
+**The last step lost its races.** After its round, a reader advances the clocks of its heads. One whose GETs take 1.5 s cannot win a busy head, and succeeds once
+another reader has advanced that clock. In six of the seven runs, other readers' fences had replaced the head twice without doing so, and each cost a GET.
+A fence now raises the clock to the oracle's ceiling, or to its sender's wall time if that is earlier. Version 0.5 applies the request without that.
+The wall time alone worked too, in 3,200 runs, but also removes the last advance of a quiet head, which `TestFastReaderSeesOneClaim` scripts.
+
+**One slow fence made a fast reader wait for 13 s.** A reader with a pass of 250 ms lost races for a head for 10 s, and then its round. It took 5 s for its pass, and joined a group that ended 13 s later.
+The round's lifetime still followed the first pass, so it expired during that wait, and so did the next. This failed 2 of 2,544 runs.
+The estimate now at most doubles per round, from at least 500 ms, and the lifetime follows it.
+
+**Rejected by reasoning.** A shorter wait for the group only makes room for one more GET, and takes that time from the slowest participant.
+
+**Cost.** A reader whose fences always take more than 2 s and more than four passes may lose further rounds before its estimate fits. That was not measured.
+
+**Tests.** `TestOracleFenceAdvancesClock` and `TestOneSlowFenceDoesNotDelayNextRound`. The lifetime has no test of its own.

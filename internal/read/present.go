@@ -30,6 +30,8 @@ const (
 	// A round ends soon after its first participant has fenced its heads. The readers whose pass takes at least
 	// minSlowPassDuration therefore share one only with those that expect to finish at the same time.
 	minSlowPassDuration = 500 * time.Millisecond
+	// maxPassGrowth bounds the effect of one round on the estimate of a pass. One fence may have lost races for seconds.
+	maxPassGrowth = 2
 )
 
 // SelectPresent returns a timestamp of at least minTimestamp that stands for one instant during the call, at any clock offset. Each
@@ -46,7 +48,7 @@ func (r Reader) SelectPresent(ctx context.Context, keys keyrange.Set, minTimesta
 		return 0, err
 	}
 	passDuration := time.Since(startedAt)
-	timestamp, lifetime := max(first.last.GetValue(), minTimestamp), minRoundLifetime+roundLifetimeFactor*passDuration
+	timestamp := max(first.last.GetValue(), minTimestamp)
 	if err := r.Partitions.WaitUntilReached(ctx, minTimestamp); err != nil {
 		return 0, err
 	}
@@ -54,7 +56,7 @@ func (r Reader) SelectPresent(ctx context.Context, keys keyrange.Set, minTimesta
 		return timestamp, err
 	}
 	for roundIndex, ownRoundCount := 0, 0; ownRoundCount < maxOracleRoundCount; roundIndex++ {
-		options := roundOptions{lifetime: lifetime << ownRoundCount, isRetry: roundIndex > 0}
+		options := roundOptions{lifetime: (minRoundLifetime + roundLifetimeFactor*passDuration) << ownRoundCount, isRetry: roundIndex > 0}
 		if options.isShared = roundIndex < r.Partitions.Oracle.MaxSharedRoundCount; !options.isShared {
 			ownRoundCount++
 		} else if passDuration >= minSlowPassDuration {
@@ -114,7 +116,7 @@ func (r Reader) selectRoundGroup(passDuration time.Duration) (group uint64, end 
 	return group, time.Now().Add(time.Duration(group-wallTime) * time.Microsecond)
 }
 
-// runOracleRound is the reader's part in the protocol of package oracle. It raises passDuration to half of the time that the fences take.
+// runOracleRound is the reader's part in the protocol of package oracle. It raises passDuration toward half of the time that the fences take.
 func (r Reader) runOracleRound(ctx context.Context, keys keyrange.Set, minTimestamp uint64, options roundOptions, passDuration *time.Duration) (timestamp uint64, err error) {
 	var round oracle.Round
 	startedAt, startTimestamp := time.Now(), max(minTimestamp, r.Settings.GetWallMicros())
@@ -131,7 +133,8 @@ func (r Reader) runOracleRound(ctx context.Context, keys keyrange.Set, minTimest
 	if err == nil {
 		err = r.reloadPending(ctx, fenced)
 	}
-	if *passDuration = max(*passDuration, time.Since(startedAt)/2); err == nil && options.group != 0 {
+	*passDuration = min(max(*passDuration, time.Since(startedAt)/2), maxPassGrowth*max(*passDuration, minSlowPassDuration))
+	if err == nil && options.group != 0 {
 		err = background.SleepFor(ctx, time.Until(options.groupEnd))
 	}
 	var proposed uint64
@@ -208,7 +211,10 @@ func (r Reader) scanCommits(ctx context.Context, keys keyrange.Set, fences []hea
 	scan := &commitScan{pending: map[head.Attempt]bool{}, minClock: head.MaxTimestamp}
 	return scan, r.Partitions.VisitHeads(ctx, keys, func(ctx context.Context, view *partition.View, part keyrange.Set) (*partition.View, error) {
 		if len(fences) > 0 {
-			result, err := r.Partitions.SubmitRequest(ctx, view, &head.Request{Kind: head.KindRaiseFence, RoutingKey: part[0].Start, Fences: fences})
+			// The fence may win the race against an earlier snapshot's AdvanceClock. With this timestamp, it replaces that request.
+			timestamp := min(r.Partitions.Oracle.GetCeiling(), r.Settings.GetWallMicros())
+			request := &head.Request{Kind: head.KindRaiseFence, RoutingKey: part[0].Start, Fences: fences, Timestamp: timestamp}
+			result, err := r.Partitions.SubmitRequest(ctx, view, request)
 			if err != nil {
 				return nil, err
 			}

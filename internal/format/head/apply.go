@@ -124,6 +124,7 @@ func (h *Head) ApplyRequest(ctx context.Context, r *Request, environment *Enviro
 		}
 	case KindRaiseFence:
 		h.raiseFences(r.Fences)
+		h.Clock = max(h.Clock, r.Timestamp)
 	case KindFreeze:
 		h.Phase, h.Clock = PhaseFrozen, max(h.Clock, r.Timestamp)
 	case KindInstallFlush, KindSplit, KindAbsorb:

@@ -24,7 +24,7 @@ const (
 	KindResolve
 	// KindAdvanceClock raises the clock to the highest of the three timestamps, unless it is at MinTimestamp already.
 	KindAdvanceClock
-	// KindRaiseFence raises Fences.
+	// KindRaiseFence raises Fences. If that changes the head, it also raises the clock to Timestamp.
 	KindRaiseFence
 	// KindInstallFlush replaces the roots and drops the flushed entries.
 	KindInstallFlush

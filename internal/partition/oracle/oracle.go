@@ -38,6 +38,7 @@ type Oracle struct {
 	observedVersion atomicmax.Uint64
 	// All rounds up to endedVersion have ended at or below floor, which is raised first.
 	endedVersion, floor atomicmax.Uint64
+	ceiling             atomicmax.Uint64
 	roundEdits          editQueue
 }
 
@@ -95,6 +96,9 @@ func (o *Oracle) GetEndedVersion() (version, floor uint64, isCurrent bool) {
 	return version, o.floor.GetValue(), !o.IsFenced(version)
 }
 
+// GetCeiling returns the highest ceiling that the instance has read. No snapshot had a higher timestamp then.
+func (o *Oracle) GetCeiling() uint64 { return o.ceiling.GetValue() }
+
 // IsFenced reports whether a known head refuses the requests that declare version.
 func (o *Oracle) IsFenced(version uint64) bool { return version < o.observedVersion.GetValue() }
 
@@ -114,6 +118,7 @@ func (o *Oracle) updateState(ctx context.Context, selectEdit func() func(*state)
 	if err != nil {
 		return state{}, err
 	}
+	o.ceiling.RaiseValue(stored.Ceiling)
 	if o.floor.RaiseValue(stored.Floor); len(stored.rounds) == 0 {
 		o.endedVersion.RaiseValue(stored.lastVersion)
 	} else {
