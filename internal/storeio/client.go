@@ -41,6 +41,8 @@ type Client struct {
 	// unansweredSince is the uptime at the first request since the last definite reply, or 0.
 	unansweredSince atomic.Int64
 	exchangeCount   atomic.Int64
+	// drainingPutCount counts the outstanding PUTs of the exchanges that have ended, and still wait for them.
+	drainingPutCount atomic.Int64
 	// stallMutex guards stallEndedAt, the time of the first reply after the last stall.
 	stallMutex   sync.Mutex
 	stallEndedAt time.Time

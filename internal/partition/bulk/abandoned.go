@@ -66,6 +66,9 @@ func reclaimLoad(ctx context.Context, client *storeio.Client, loadID, currentID 
 
 // ReclaimObjects overwrites the objects of l, which must be unable to create its database.
 func (l Load) ReclaimObjects(ctx context.Context) error {
+	if err := l.Client.WaitForAbandonedPuts(ctx); err != nil { // The listing would miss those of a part that was interrupted.
+		return err
+	}
 	objects, err := listLoadObjects(ctx, l.Client, l.Record.DatabaseID, storeio.DatabaseID{})
 	if err != nil {
 		return err
