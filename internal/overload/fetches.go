@@ -65,7 +65,7 @@ func (s *State) WaitUntilFetchIsDue(ctx context.Context, getName func() string) 
 // MayRetryRefusal reports whether a request of priority that the store has refused is repeated without a token.
 // The pacing of a member's reads leaves room for it, and its own calls would otherwise have spent the tokens.
 func (s *State) MayRetryRefusal(priority Priority) bool {
-	return priority > PriorityRead && s.environment.HasPeers && s.IsStoreRefusing() && !s.IsFallingBack()
+	return priority > PriorityRead && s.ReachesOwners() && s.IsStoreRefusing()
 }
 
 // ShouldShareFetch reports whether a member loads a node for work of priority through a peer, which trades CPU time for GETs.

@@ -60,7 +60,7 @@ func ExcludeLag(duration, lag time.Duration) time.Duration { return max(duration
 // LimitWriteTime bounds the estimate of a member that reaches the owners. That comes from its own store requests, which are few and include
 // its lag, and may exceed every deadline for seconds. An owner refuses by its own measurements what it cannot commit in time.
 func (s *State) LimitWriteTime(estimate time.Duration) time.Duration {
-	if s.environment.HasPeers && !s.IsFallingBack() {
+	if s.ReachesOwners() {
 		return min(estimate, maxRequiredTime)
 	}
 	return estimate

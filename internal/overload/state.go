@@ -135,10 +135,13 @@ func (s *State) HasMetOverload() bool {
 	return s.limit.isActive() || s.peerRefusal.isRaised() || s.isOverloadedLocked()
 }
 
+// ReachesOwners reports whether this instance is a member whose calls have lately gone to the owners over the network.
+func (s *State) ReachesOwners() bool { return s.environment.HasPeers && !s.IsFallingBack() }
+
 // getOwnStorePressureLocked returns the pressure that fewer calls of this instance would lower.
 // A member that reaches the owners sends its store requests for the calls of the whole fleet, and its own commits need none.
 func (s *State) getOwnStorePressureLocked() float64 {
-	if s.environment.HasPeers && !s.IsFallingBack() {
+	if s.ReachesOwners() {
 		return s.store.getQueuePressure()
 	}
 	return s.store.getPressure()

@@ -66,7 +66,7 @@ func (l *lease) getRenewalAge() time.Duration {
 	a := l.attempt
 	retention := a.statusView.Load.GetResultRetention(a.Settings)
 	age := a.store.GetDelay(policy.Timeout(min(a.getMinExpiry(), retention) / 2))
-	if !a.statusView.IsPartial() {
+	if !a.Overload.ReachesOwners() {
 		return age
 	}
 	// The watermark of an owner follows its own PUTs, and not the lag or the slowest requests of this instance.
