@@ -82,12 +82,16 @@ func (in *insertion) insertIntoChildren(ctx context.Context, children []Pointer,
 	return in.mergeUnderfullNodes(ctx, append(result, children[nextIndex:]...), shrunkNodes, span, isTop)
 }
 
+// startsNewLeaf reports whether entries follow the full leaf of pointer, which then stays as it is. A short
+// run does not: under random inserts, a leaf in the narrow gap between two others would never fill.
+func (l Limits) startsNewLeaf(pointer *Pointer, entries []Entry) bool {
+	return pointer.Height == 0 && pointer.ByteCount >= uint64(l.LeafSize) &&
+		!pointer.Keys.EndsAfter(entries[0].Key) && len(entries) > 1 && getTotalSize(entries) >= l.LeafSize/8
+}
+
 // insertIntoNode returns the siblings that replace pointer.
 func (in *insertion) insertIntoNode(ctx context.Context, pointer *Pointer, entries []Entry, span keyrange.Range, isTop bool) ([]Pointer, error) {
-	// A run behind a full leaf starts a new leaf. A short run does not: under random
-	// inserts, a leaf in the narrow gap between two others would never fill.
-	if pointer.Height == 0 && pointer.ByteCount >= uint64(in.limits.LeafSize) &&
-		!pointer.Keys.EndsAfter(entries[0].Key) && len(entries) > 1 && getTotalSize(entries) >= in.limits.LeafSize/8 {
+	if in.limits.startsNewLeaf(pointer, entries) {
 		span.Start = pointer.Keys.End
 		leaves, err := in.buildNodes(ctx, Node{Section: in.section, Entries: entries}, span, isTop)
 		return append([]Pointer{*pointer}, leaves...), err
@@ -110,7 +114,7 @@ func (in *insertion) buildNodes(ctx context.Context, content Node, span keyrange
 	content.Entries = in.displaceTombstones(content.Entries, content.Children)
 	if content.Height > 0 {
 		var evicted []Entry
-		if content.Entries, evicted = in.evictRuns(&content, isTop); len(evicted) > 0 {
+		if content.Entries, evicted = in.evictRuns(&content, isTop, 0); len(evicted) > 0 {
 			children, err := in.insertIntoChildren(ctx, content.Children, content.Height-1, evicted, span, false)
 			if err != nil {
 				return nil, err
@@ -122,11 +126,11 @@ func (in *insertion) buildNodes(ctx context.Context, content Node, span keyrange
 }
 
 // evictRuns removes the heaviest runs from the buffer of an inner node until the
-// rest fits in that buffer, and no run has MaxRunSize.
-func (in *insertion) evictRuns(node *Node, isTop bool) (retained, evicted []Entry) {
+// rest and reservedSize bytes fit in that buffer, and no run has MaxRunSize.
+func (in *insertion) evictRuns(node *Node, isTop bool, reservedSize int) (retained, evicted []Entry) {
 	runs, bound := routeEntries(node.Children, node.Entries), in.findRetentionBound(node, isTop)
 	isRetained := func(entry *Entry) bool { return entry.Timestamp > bound && !entry.IsTombstone() }
-	weights, order, totalWeight := make([]int, len(runs)), make([]int, len(runs)), 0
+	weights, order, totalWeight := make([]int, len(runs)), make([]int, len(runs)), reservedSize
 	for index, run := range runs {
 		weights[index], order[index] = getTotalSize(run.entries), index
 		if in.section == SectionLive && len(node.Children) > 0 {
@@ -140,15 +144,19 @@ func (in *insertion) evictRuns(node *Node, isTop bool) (retained, evicted []Entr
 		}
 	}
 	slices.SortStableFunc(order, func(a, b int) int { return cmp.Compare(weights[b], weights[a]) })
-	isEvicted := make([]bool, len(runs))
+	isEvicted, evictedCount := make([]bool, len(runs)), 0
 	bufferSize, maxRunSize := in.limits.getBufferSize(node.Height), cmp.Or(in.limits.MaxRunSize, math.MaxInt)
 	for ; len(order) > 0 && (totalWeight > bufferSize || node.Height == 1 && weights[order[0]] >= maxRunSize); order = order[1:] {
 		if len(node.Children) > 0 && !in.admitRewrite(&node.Children[runs[order[0]].childIndex], totalWeight > maxBufferRatio*bufferSize) {
 			break
 		}
 		isEvicted[order[0]] = true
-		totalWeight -= weights[order[0]]
+		totalWeight, evictedCount = totalWeight-weights[order[0]], evictedCount+len(runs[order[0]].entries)
 	}
+	if evictedCount == 0 {
+		return node.Entries, nil
+	}
+	retained, evicted = make([]Entry, 0, len(node.Entries)-evictedCount), make([]Entry, 0, evictedCount)
 	for index, run := range runs {
 		for _, entry := range run.entries {
 			if isEvicted[index] && !isRetained(&entry) {

@@ -49,6 +49,7 @@ func (s *Service) FlushHead(ctx context.Context, view *View, plan head.FlushPlan
 		if err := edit.FlushEntries(ctx, editor, shape, head.Piece{Start: view.Keys.Start, LiveRoot: view.LiveRoot, HistoryRoot: view.HistoryRoot}, plan); err != nil {
 			return nil, err
 		}
+		s.prefetchNextFlush(view, editor, edit.Pieces[0], plan)
 		createdCount := 0
 		if hasBacklog(view, shape, plan) {
 			createdCount = max(spareMargin*len(editor.GetNewNodes())/100-cursor.CountSpares(), 0)
