@@ -26,7 +26,7 @@ const (
 	creditWindowCount = 4
 	// From backlogBufferShare of its size limit, a head has a flush backlog. From urgentBufferShare, its credit lasts half a layout window.
 	backlogBufferShare, urgentBufferShare = 0.25, 0.6
-	// From slowBufferShare, an owned head is too large for copies of its PUT, and its credit lasts half as long.
+	// From slowBufferShare, the size of an owned head slows its PUTs, and its credit lasts half as long.
 	slowBufferShare = 1.0 / 16
 	// The peak demand of a head falls by TargetDemand in peakWindowCount layout windows. A fault lowers the demand for a shorter time.
 	peakWindowCount = 48

@@ -11,8 +11,11 @@ const (
 	minPollCount, maxPollCount = 3, 10
 	// Beside polls, a third copy gains less than the same cost in polls, and a fourth next to nothing.
 	maxPolledCopyCount, maxCopyCount = 3, 4
-	// MaxSpeculationSize is that of the largest head whose PUT gets copies and polls. A larger one has a backlog of flushes or a large intent.
-	MaxSpeculationSize = 256 << 10
+	// MaxSpeculationSize is that of the largest head whose PUT gets copies and polls. It exceeds that of a head with deep trees
+	// at the threshold of a split, so a larger one has a backlog of flushes or a large intent. See journal/owner-work.md.
+	MaxSpeculationSize = 512 << 10
+	// maxTotalCopySize bounds the bytes of all copies of one PUT.
+	maxTotalCopySize = 2 * MaxSpeculationSize
 	// Polls pay while they precede the PUT's reply in MinPollWinShare of the swaps. Otherwise one swap in PollProbeInterval has them.
 	MinPollWinShare, PollProbeInterval = 0.125, 16
 )
@@ -27,12 +30,14 @@ type Speculation struct {
 }
 
 // PlanSpeculation returns the fastest requests that cost at most budget PUTs, and at least one PUT. roundTrip is the median.
-func PlanSpeculation(budget float64, mayPoll bool, roundTrip time.Duration) Speculation {
+// bodySize is at most MaxSpeculationSize.
+func PlanSpeculation(budget float64, bodySize int, mayPoll bool, roundTrip time.Duration) Speculation {
+	copyLimit := maxTotalCopySize / max(bodySize, 1)
 	if pollBudget := minPollCount * getPrice; mayPoll && budget >= 1+pollBudget {
-		copyCount := min(max(min(int(budget-pollBudget), 2), int(budget-maxPollCount*getPrice)), maxPolledCopyCount)
+		copyCount := min(max(min(int(budget-pollBudget), 2), int(budget-maxPollCount*getPrice)), maxPolledCopyCount, copyLimit)
 		pollCount := min(max(int((budget-float64(copyCount))/getPrice), minPollCount), maxPollCount)
 		// A later GET seldom returns before the PUT does.
 		return Speculation{copyCount, pollCount, roundTrip * 3 / 5 / time.Duration(pollCount)}
 	}
-	return Speculation{CopyCount: min(max(int(budget), 1), maxCopyCount)}
+	return Speculation{CopyCount: min(max(int(budget), 1), maxCopyCount, copyLimit)}
 }

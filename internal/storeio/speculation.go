@@ -6,6 +6,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/nuvola-fleet/ledger/internal/base/storehint"
 	"github.com/nuvola-fleet/ledger/internal/base/telemetry"
 	"github.com/nuvola-fleet/ledger/internal/overload"
 	"github.com/nuvola-fleet/ledger/internal/policy"
@@ -54,7 +55,7 @@ func (c *Client) planSwap(swap *Swap) (plan policy.Speculation, pollsOwnPut bool
 		return plan, false
 	}
 	if hasBudget {
-		plan = policy.PlanSpeculation(swap.Budget, c.polls.shouldPoll(), c.GetRoundTrip())
+		plan = policy.PlanSpeculation(swap.Budget, len(swap.Body), c.polls.shouldPoll(), c.GetRoundTrip())
 	}
 	if swap.DuplicatesPut && plan.CopyCount == 1 && c.Settings.DuplicateDelay != 0 && c.Overload.TakeToken(overload.PriorityRead, 1) {
 		plan.CopyCount++
@@ -69,11 +70,11 @@ func (c *Client) planSwap(swap *Swap) (plan policy.Speculation, pollsOwnPut bool
 }
 
 // predictObject returns the result of swap if its polls are for its own PUT, and the store's ETags follow from the body. Otherwise it returns the zero value.
-func (c *Client) predictObject(swap *Swap, pollsOwnPut bool) objectstore.Object {
+func (c *Client) predictObject(swap *Swap, digests *storehint.Digests, pollsOwnPut bool) objectstore.Object {
 	if !pollsOwnPut || c.polls.hasOpaqueETags.Load() {
 		return objectstore.Object{}
 	}
-	return objectstore.Object{Body: swap.Body, ETag: objectstore.ComputeETag(swap.Body)}
+	return objectstore.Object{Body: swap.Body, ETag: objectstore.ETag(digests.GetETag())}
 }
 
 // checkPrediction takes the ETag that the store has given to the body of predicted.

@@ -184,3 +184,14 @@ func TestBudgetIsUnusedAfterThrottlingAndForLargeOrConfirmingPut(t *testing.T) {
 		}
 	})
 }
+
+// A head of a deep tree has about 400 KB at 600 commits per second. Slower PUTs would let it grow further.
+func TestHeadAtThresholdOfSplitGetsCopiesAndPolls(t *testing.T) {
+	runSwapper(t, &timedStore{putEffectDelay: 5 * time.Millisecond}, func(s *swapper) {
+		incompressible := make([]byte, 400_000)
+		s.Settings.FillRandom(incompressible)
+		if putCount, getCount, _ := s.measureSwap(Swap{Budget: 8, Body: incompressible}); putCount != 2 || getCount == 0 {
+			s.t.Errorf("putCount=%d getCount=%d, expected 2 and some polls", putCount, getCount)
+		}
+	})
+}

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/nuvola-fleet/ledger/internal/base/failure"
+	"github.com/nuvola-fleet/ledger/internal/base/storehint"
 	"github.com/nuvola-fleet/ledger/internal/base/telemetry"
 	"github.com/nuvola-fleet/ledger/objectstore"
 )
@@ -40,7 +41,8 @@ func (c *Client) SwapObject(ctx context.Context, swap Swap) (current objectstore
 	if err := cmp.Or(ctx.Err(), c.checkPut(ctx, swap.Name)); err != nil {
 		return current, false, unappliedError{err}
 	}
-	x := c.startExchange(ctx, swap.Name, c.selectPutLatency().getHedgeDelay(len(swap.Body)))
+	digests := storehint.NewDigests(swap.Body)
+	x := c.startExchange(storehint.ShareDigests(ctx, digests), swap.Name, c.selectPutLatency().getHedgeDelay(len(swap.Body)))
 	defer x.finishExchange()
 	x.isShared = x.isShared || swap.IsShared
 	plan, pollsOwnPut := c.planSwap(&swap)
@@ -53,7 +55,7 @@ func (c *Client) SwapObject(ctx context.Context, swap Swap) (current objectstore
 		x.sendPut(swap.Body, swap.ExpectedETag)
 	}
 	c.Telemetry.AddCount(telemetry.StoreCopy, plan.CopyCount-1)
-	predicted := c.predictObject(&swap, pollsOwnPut)
+	predicted := c.predictObject(&swap, digests, pollsOwnPut)
 	var refusedAt time.Time
 	for isRefused := false; ; {
 		result, isDue, err := x.receiveReply(ctx, poll)

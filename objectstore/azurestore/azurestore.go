@@ -10,7 +10,6 @@ import (
 	"bytes"
 	"context"
 	"crypto/fips140"
-	"crypto/md5"
 	"errors"
 	"fmt"
 	"io"
@@ -118,7 +117,7 @@ func (s *Store) PutObject(ctx context.Context, name string, body []byte, expecte
 	etag := objectstore.NoETag
 	err := s.sendRequest(ctx, http.MethodPut, name, func(ctx context.Context) error {
 		output, err := s.client.NewBlockBlobClient(s.keyPrefix+name).Upload(ctx, streaming.NopCloser(bytes.NewReader(body)),
-			&blockblob.UploadOptions{TransactionalValidation: computeChecksum(body), AccessConditions: &blob.AccessConditions{ModifiedAccessConditions: &conditions}})
+			&blockblob.UploadOptions{TransactionalValidation: computeChecksum(ctx, body), AccessConditions: &blob.AccessConditions{ModifiedAccessConditions: &conditions}})
 		if err != nil {
 			return err
 		}
@@ -132,11 +131,11 @@ func (s *Store) PutObject(ctx context.Context, name string, body []byte, expecte
 }
 
 // computeChecksum prefers MD5, the only checksum that Azurite verifies. FIPS mode forbids it.
-func computeChecksum(body []byte) blob.TransferValidationType {
+func computeChecksum(ctx context.Context, body []byte) blob.TransferValidationType {
 	if fips140.Enabled() {
 		return blob.TransferValidationTypeComputeCRC64()
 	}
-	digest := md5.Sum(body)
+	digest := storehint.GetDigests(ctx, body).GetMD5()
 	return blob.TransferValidationTypeMD5(digest[:])
 }
 

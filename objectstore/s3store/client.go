@@ -4,8 +4,6 @@ import (
 	"bytes"
 	"context"
 	"crypto/fips140"
-	"crypto/md5"
-	"crypto/sha256"
 	"encoding/base64"
 	"encoding/binary"
 	"encoding/hex"
@@ -25,6 +23,7 @@ import (
 	"github.com/aws/smithy-go/auth"
 	smithyhttp "github.com/aws/smithy-go/transport/http"
 
+	"github.com/nuvola-fleet/ledger/internal/base/storehint"
 	"github.com/nuvola-fleet/ledger/objectstore"
 	"github.com/nuvola-fleet/ledger/objectstore/internal/guard"
 )
@@ -177,11 +176,12 @@ func (c *bucketClient) newHTTPRequest(ctx context.Context, input *request) *http
 	if input.operation == operationPut {
 		httpRequest.Method = http.MethodPut
 		httpRequest.Header["Content-Type"] = []string{"application/octet-stream"}
-		checksumHeader, checksum := c.computeChecksum(input.body)
+		digests := storehint.GetDigests(ctx, input.body)
+		checksumHeader, checksum := c.computeChecksum(input.body, digests)
 		httpRequest.Header[checksumHeader] = []string{base64.StdEncoding.EncodeToString(checksum)}
 		payloadHash = unsignedPayload
 		if target.Scheme != "https" {
-			digest := sha256.Sum256(input.body)
+			digest := digests.GetSHA256()
 			payloadHash = hex.EncodeToString(digest[:])
 		}
 		maps.Copy(httpRequest.Header, c.putHeader)
@@ -200,10 +200,10 @@ func (c *bucketClient) newHTTPRequest(ctx context.Context, input *request) *http
 }
 
 // computeChecksum prefers MD5, which every compatible server verifies. FIPS mode and directory buckets forbid it.
-func (c *bucketClient) computeChecksum(body []byte) (headerName string, checksum []byte) {
+func (c *bucketClient) computeChecksum(body []byte, digests *storehint.Digests) (headerName string, checksum []byte) {
 	if fips140.Enabled() || c.signingName == directorySigningName {
 		return "X-Amz-Checksum-Crc32", binary.BigEndian.AppendUint32(nil, crc32.ChecksumIEEE(body))
 	}
-	digest := md5.Sum(body)
+	digest := digests.GetMD5()
 	return "Content-Md5", digest[:]
 }
