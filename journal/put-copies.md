@@ -14,7 +14,7 @@ condition, of which the first to arrive applies. On a store that answers a PUT l
 | The budget follows the mean of 16 batches | In the model, a budget from each batch alone added 2 to 12 ms to the p99 |
 | At most four copies, or three and ten polls. Polls come before a third copy | See below |
 | A poll's condition is the MD5 of the new body, unless the store has shown other ETags | Most polls arrive after the PUT. With the old ETag as their condition, eight of ten downloaded the head |
-| None for 2 s after any 503, in an overload of the CPU or the store, after a lost race, or for a head above 256 KiB | They only save time. A large head has a backlog of flushes |
+| None for 2 s after any 503, in an overload of the CPU or the store, after a lost race, or for a head above 256 KiB | They only save time. A large head has a backlog of flushes. Deep trees [later raised the size to 512 KiB](owner-work.md) |
 | None for a PUT that confirms a barrier's release | Only the store's acceptance is evidence, and a GET could end the swap first |
 | Polls stop while they win under an eighth of the swaps. One swap in 16 then probes | With late PUTs they gain nothing |
 | A 409 is ignored while another copy has no reply | It otherwise caused a retry after 10 ms, and took a token of the overload budget |

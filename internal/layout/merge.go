@@ -19,6 +19,8 @@ const (
 	maxMergedRatio = 4
 	// A boundary is removed if it loses minLoss round trips per transaction, beyond the sampling error. That is maxLossError for a sample of one.
 	minLoss, maxLossError = 0.4, 2.5
+	// The rate of a steady head exceeds its PeakDemand by at most maxSteadyRiseRatio times TargetDemand.
+	maxSteadyRiseRatio = 0.1
 	// minSavedPutShare is the part of a busy head's PUTs that its merge must save.
 	minSavedPutShare = 0.05
 )
@@ -103,9 +105,14 @@ func (c *Conditions) savesPuts(lowerDemand, upperDemand float64) bool {
 		(min(lowerDemand, upperDemand)*roundTrip >= minSavedPutShare || max(lowerDemand, upperDemand)*roundTrip < 1)
 }
 
-// isSteady reports whether h has been measured for long enough to earn all credit. The load of a new head may still be rising.
+// isSteady reports whether the peak demand of h predicts its load. That of a head without all
+// credit may still be rising, and so may one whose present rate exceeds all its earlier windows.
 func (c *Conditions) isSteady(h *head.Head) bool {
-	return h.Load.Credit+c.getTimeSince(h.Load.StartedAt) >= c.getMaxCredit()
+	elapsed, rate := c.getTimeSince(h.Load.StartedAt), c.getWindowRate(h, 0)
+	if elapsed < c.Settings.SplitWindow {
+		rate = c.getSampleRate(h)
+	}
+	return h.Load.Credit+elapsed >= c.getMaxCredit() && rate <= float64(h.Load.PeakDemand)+maxSteadyRiseRatio*c.Settings.TargetDemand
 }
 
 func (c *Conditions) isBoundaryLoss(lower, upper *head.Head, sample workload, dividedCount int) bool {

@@ -5,8 +5,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/nuvola-fleet/ledger/internal/base/config"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
+	"github.com/nuvola-fleet/ledger/internal/policy"
 )
 
 func (d *database) requireMergeReason(expected MergeReason) {
@@ -97,5 +99,22 @@ func TestRewritesJoinOwnedHeadsOnlyIfTheirKeysAreContended(t *testing.T) {
 			d.requireHeadCount(2, 2)
 			d.requireMergeReason(test.expected)
 		})
+	}
+}
+
+// An idle time earns all credit, and leaves no peak. The merged head would split again a minute later.
+func TestHeadsDoNotMergeWhileLoadRisesAfterIdleTime(t *testing.T) {
+	const stepCount, stepDuration = 200, 100 * time.Millisecond
+	d := newDatabase(t, true)
+	d.Settings.TargetDemand = config.NewConfig().TargetDemand
+	d.splitHead("k8")
+	d.commitAtRate(10, time.Second, d.drawKey)
+	d.advanceTime(5 * time.Minute)
+	for step := 1; step <= stepCount; step++ {
+		d.commitAtRate(10*max(int(2*pieceRatio*d.Settings.TargetDemand)*step/stepCount/10, 1), stepDuration, d.drawKey)
+		// The first check of a boundary follows an owner's first write by half its mean interval or more.
+		if time.Duration(step)*stepDuration >= policy.MergeWindowCount*d.Settings.LayoutWindow/2 {
+			d.requireMergeReason(NoMerge)
+		}
 	}
 }
