@@ -27,9 +27,10 @@ const (
 	slowdownExponent, minCostSlowdown = 4, 0.8
 	// One round balances at most one unit per membersPerMove members, which bounds the share of cold caches.
 	membersPerMove = 8
-	// There is a spare for every headsPerSpare heads, which covers the loss of one zone in three, and at least minSpareCount.
-	headsPerSpare = 3
-	minSpareCount = 3
+	// A hash selects the spare of a head. With sparesPerHead, few of the heads of a lost zone share one. That takes at
+	// most one in workersPerSpare workers, but there is always a spare for every headsPerSpare heads, and at least minSpareCount.
+	sparesPerHead, workersPerSpare = 4, 4
+	headsPerSpare, minSpareCount   = 3, 3
 	// A member becomes a spare below maxSpareSlowdown, and stays one below slowLagRatio.
 	maxSpareSlowdown = 1.5
 )
@@ -349,7 +350,8 @@ func (p *planner) selectSpares() (spares []MemberID) {
 	slices.SortStableFunc(candidates, func(first, second *worker) int {
 		return cmp.Or(cmp.Compare(first.headCount, second.headCount), second.StartedAt.Compare(first.StartedAt))
 	})
-	for _, w := range candidates[:min(len(candidates), max(min(headCount, len(candidates))/headsPerSpare, minSpareCount))] {
+	count := max(min(sparesPerHead*headCount, len(p.workers)/workersPerSpare), min(headCount, len(candidates))/headsPerSpare, minSpareCount)
+	for _, w := range candidates[:min(len(candidates), count)] {
 		spares = append(spares, w.ID)
 	}
 	slices.Sort(spares)

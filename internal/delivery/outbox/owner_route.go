@@ -23,6 +23,8 @@ type ownerRoute struct {
 	// slot is nil before the first posting, and after a lost race.
 	slot      *mailbox.Slot
 	hasPosted bool
+	// shouldYield is that of NewOwnerRoute.
+	shouldYield func() bool
 }
 
 type slotPosting struct {
@@ -31,8 +33,9 @@ type slotPosting struct {
 }
 
 // NewOwnerRoute returns the route to the owner of the head at start, whose queue waits on wake.
-func (s *Service) NewOwnerRoute(start string, wake chan struct{}) delivery.Route {
-	return &ownerRoute{headPoller: headPoller{Service: s, start: start, wake: wake}, postings: map[*delivery.Pending]slotPosting{}}
+// While shouldYield, this instance leaves the head to a second owner even if it is an owner too.
+func (s *Service) NewOwnerRoute(start string, wake chan struct{}, shouldYield func() bool) delivery.Route {
+	return &ownerRoute{headPoller: headPoller{Service: s, start: start, wake: wake}, postings: map[*delivery.Pending]slotPosting{}, shouldYield: shouldYield}
 }
 
 func (r *ownerRoute) ReleaseRequest(p *delivery.Pending) { delete(r.postings, p) }
@@ -46,7 +49,9 @@ func (r *ownerRoute) DeliverRequests(ctx context.Context, view *delivery.View, r
 		return requests, nil
 	}
 	isOwner, stallTimeout := r.host.IsActingOwner(r.start), policy.GetOwnerStallTimeout(view.Load.SlotCount)
-	if isOwner { // It has lost races to a second owner, which may have given up the head since.
+	if isOwner && r.shouldYield() { // A spare begins with cold caches.
+		stallTimeout = policy.SlotMemory
+	} else if isOwner { // It has lost races to a second owner, which may have given up the head since.
 		stallTimeout = policy.GetOwnerStallTimeout(1)
 	}
 	if r.shouldBypass(view, requests, r.store.GetDelay(stallTimeout)) {
@@ -85,7 +90,8 @@ func (r *ownerRoute) DeliverRequests(ctx context.Context, view *delivery.View, r
 // isWinningOwner reports whether this instance owns the head, and is not about to back off from a second owner. If
 // the members are partitioned, each side has one, and the owner that writes back to back wins every race.
 func (r *ownerRoute) isWinningOwner(requests []*delivery.Pending) bool {
-	return r.host.IsActingOwner(r.start) && !slices.ContainsFunc(requests, func(p *delivery.Pending) bool { return policy.GetPutBackoff(p.LostRaceCount+1) > 0 })
+	return r.host.IsActingOwner(r.start) && !r.shouldYield() &&
+		!slices.ContainsFunc(requests, func(p *delivery.Pending) bool { return policy.GetPutBackoff(p.LostRaceCount+1) > 0 })
 }
 
 // postRequests sends at most one PUT. The next round posts the requests that have lost a race, or did not fit.

@@ -30,6 +30,8 @@ type writer struct {
 	storeRoutes []delivery.Route
 	// endedLeaseID, which the goroutine owns too, is the last read lease of another member that is known to have ended.
 	endedLeaseID uint64
+	// hasLostRace, which the goroutine owns too, means that another writer has preceded the last PUT.
+	hasLostRace bool
 }
 
 func newWriter(t *Table, start string) *writer {
@@ -107,6 +109,9 @@ func (w *writer) performAction(ctx context.Context, action machine.Action) machi
 		return w.endAction(m.EndBuild)
 	case machine.Put:
 		result := w.putUnlessLeased(ctx, a.Batch)
+		if result.Err == nil && !result.IsWithdrawn {
+			w.hasLostRace = !result.IsOwn
+		}
 		return w.endAction(func(now time.Time) machine.Action { return m.EndPut(now, result) })
 	case machine.StartMaintenance:
 		w.table.deps.Maintenance.StartMaintenance(a.View)
@@ -118,7 +123,7 @@ func (w *writer) performAction(ctx context.Context, action machine.Action) machi
 
 func (w *writer) postRequests(ctx context.Context, post machine.Post) (declined []*delivery.Pending, err error) {
 	if outboxes := w.table.Outboxes; post.IsFirst {
-		w.storeRoutes = []delivery.Route{outboxes.NewRoute(w.start, w.wake), outboxes.NewOwnerRoute(w.start, w.wake)}
+		w.storeRoutes = []delivery.Route{outboxes.NewRoute(w.start, w.wake), outboxes.NewOwnerRoute(w.start, w.wake, w.shouldYield)}
 	}
 	declined = post.Requests
 	err = runWithTimeout(ctx, func(ctx context.Context) (err error) {
@@ -130,6 +135,12 @@ func (w *writer) postRequests(ctx context.Context, post machine.Post) (declined 
 		return err
 	})
 	return declined, err
+}
+
+// shouldYield reports whether this instance reaches no member, and another has written the head. That is probably the spare to which
+// all connected members have failed over. If this instance won one race, it would win the following ones too.
+func (w *writer) shouldYield() bool {
+	return w.hasLostRace && w.table.peers != nil && w.table.peers.Mesh.IsIsolated()
 }
 
 // runWithTimeout calls run for at most policy.RoundTimeout. Its error is failure.ErrClosed once instanceContext has ended.

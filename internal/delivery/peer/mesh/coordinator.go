@@ -46,13 +46,13 @@ func (c *coordinator) getReportInterval() time.Duration {
 	return placement.GetReportInterval(c.GetWorkerCount())
 }
 
-// waitForReport ends early after a rise of the lag, which at most triples the rate of reports. A pause of this process counts as waiting.
+// waitForReport ends early after peerTable.reportRequested, which at most triples the rate of reports. A pause of this process counts as waiting.
 func (c *coordinator) waitForReport(ctx context.Context) error {
 	interval, startedAt := c.getReportInterval(), time.Now()
 	if err := background.SleepFor(ctx, interval/3); err != nil {
 		return err
 	}
-	return background.SleepUnless(ctx, c.Settings.AddJitter(interval)-time.Since(startedAt), c.fitness.lagRisen)
+	return background.SleepUnless(ctx, c.Settings.AddJitter(interval)-time.Since(startedAt), c.table.reportRequested)
 }
 
 func (c *coordinator) sendReports(ctx context.Context) {
@@ -63,16 +63,40 @@ func (c *coordinator) sendReports(ctx context.Context) {
 			report.ReadTime = 0 // A replica with a cold cache would send the store further GETs.
 		}
 		c.fitness.work.hasUnits.Store(len(report.Units) > 0)
-		if id := c.findCoordinator(); id == 0 && c.isMember() && c.GetWorkerCount() == 0 {
+		if c.findCoordinator() == 0 && c.isMember() && c.GetWorkerCount() == 0 {
 			c.reportFailure(ctx, c.reloadAssignment(ctx)) // All workers are drained, so no coordinator notices that one is resumed.
-		} else if id != c.self.ID {
-			if _, err := c.caller.callControl(ctx, id, controlReport, placement.EncodeReport(report)); err == nil {
-				c.pings.recordRoundTrip(id, time.Since(measuredAt))
-			}
 		} else {
-			c.recordReport(report)
+			c.deliverReport(ctx, report)
 		}
 	}
+}
+
+// deliverReport sends report to the successor of a coordinator that has failed. That moves no unit before most workers have reported to it.
+func (c *coordinator) deliverReport(ctx context.Context, report *placement.Report) {
+	for attemptCount, failedID := 0, MemberID(0); attemptCount < policy.MaxOwnerCount; attemptCount++ {
+		id, sentAt := c.findCoordinator(), time.Now()
+		if id == c.self.ID {
+			c.recordReport(report)
+			return
+		} else if id == failedID || failedID != 0 && c.IsIsolated() {
+			return
+		}
+		if c.table.hasRecentTimeout() { // The coordinator may share that fault. A ping shows it several times sooner than a late call.
+			c.pings.CheckSilentMember(id, policy.PlanInterval)
+		}
+		if _, err := c.caller.callControl(ctx, id, controlReport, placement.EncodeReport(report)); err == nil {
+			c.pings.recordRoundTrip(id, time.Since(sentAt))
+			return
+		}
+		failedID, report.Unreachable = id, c.table.listUnreachable()
+	}
+}
+
+// hasRecentTimeout reports whether a member has become unreachable by a timeout within policy.MaxPingTimeout.
+func (t *peerTable) hasRecentTimeout() bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return time.Since(t.isolation.firstLostAt) < policy.MaxPingTimeout
 }
 
 // listUnreachable returns the workers that this instance has failed to reach most recently.

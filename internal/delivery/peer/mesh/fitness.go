@@ -23,8 +23,6 @@ type fitnessMonitor struct {
 
 	work work
 	cpu  cpuMonitor
-	// lagRisen has a value when the lag is far above that of the last report.
-	lagRisen chan struct{}
 	// Tests replace getCPUTime.
 	getCPUTime func() time.Duration
 	// probeRefusedUntil is the uptime up to which the last refusal of a probe answers the peers' requests for one.
@@ -50,7 +48,7 @@ func (f *fitnessMonitor) monitorFitness(ctx context.Context) {
 			return
 		}
 		if f.Telemetry.AddCount(telemetry.PeerLagTime, int(sample.GetWaitTime().Microseconds())); f.work.meter.RecordLag(sample) {
-			background.NotifyChannel(f.lagRisen)
+			background.NotifyChannel(f.table.reportRequested)
 		}
 		f.checkCPU()
 		f.checkStore(ctx)

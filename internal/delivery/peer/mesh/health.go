@@ -27,6 +27,8 @@ type peerTable struct {
 
 	// tableChanged has a value after a new roster or assignment.
 	tableChanged chan struct{}
+	// reportRequested has a value after a rise of the lag, or after a member has become unreachable.
+	reportRequested chan struct{}
 
 	// mutex guards the fields below, those of the peers, and changes to view.
 	mutex sync.Mutex
@@ -234,6 +236,9 @@ func (t *peerTable) markUnreachable(p *peer, cause error) {
 		t.pings.checkRandomPeers(policy.ProbedPeerCount - 1)
 	}
 	if wasReachable {
+		if !t.IsIsolated() {
+			background.NotifyChannel(t.reportRequested)
+		}
 		t.Telemetry.CountEvent(telemetry.PeerUnreachable)
 		t.Settings.Logger.Debug("ledger: peer is unreachable", "address", p.endpoint.Address, "error", cause)
 	}
