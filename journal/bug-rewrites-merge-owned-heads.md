@@ -10,7 +10,14 @@ hold a head for longer. At an owner, a rewrite waits only for the writers of its
 
 **Fix.** In an owned head, the higher cost applies only if another transaction has replaced the version within 320 ms. Splits use the same cost.
 
-In virtual time with 15% of the reads, or 5% in the first row. One run per cell, `publish` p50 / p99 / p99.9 in ms:
+That command with `--duration 15s` alternated three times on 32 idle cores, at `abfbfe1c` and `feef974a`. The second also has changes to placement and to [validators](late-validators.md).
+
+| | `publish` p50, ms | p99 | p99.9 | Bill, scaled to the full load |
+| --- | --- | --- | --- | --- |
+| Before | 93, 93, 93 | 289, 366, 263 | 561, 562, 547 | $24,400 to $26,500 |
+| **After** | 128, 129, 127 | 222, 225, 219 | 308, 294, 305 | $57,800 to $58,700 |
+
+The change alone, in virtual time with 15% of the reads, or 5% in the first row. Each figure is one run, `publish` p50 / p99 / p99.9 in ms:
 
 | Variant | Seed 1 | Seed 3 |
 | --- | --- | --- |
@@ -19,7 +26,8 @@ In virtual time with 15% of the reads, or 5% in the first row. One run per cell,
 | Before, `MergeDelay=0` | 123 / 214 / 300 | |
 | **After** | 121 / 208 / 285 | 110 / 209 / 326 |
 
-**Cost.** The median rises by up to 35 ms, because one head commits with one PUT. The bill is that of `fleet`'s layout. One pair of heads still merged in the warm-up of seed 3.
+**Cost.** The median rises by 35 ms and the bill more than doubles, because one head commits with one PUT and gets no copies. Both are now those of `fleet`.
+By the rule's arithmetic, no such heads merge at the full load: too few transactions write two neighbours. One pair still merged in the warm-up of seed 3.
 
 | Other option | Verdict |
 | --- | --- |

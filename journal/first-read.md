@@ -27,4 +27,27 @@ A trace of the store requests at 8 million records shows seven sequential steps.
 | Four | 287, 294, 292 | 385, 356, 366 |
 
 The gain follows from the stand-in's uniform latency. A store with a narrower distribution gains less, and each copy may need a TLS handshake there.
-With 2 billion records the tree has three more levels, so the target is out of reach.
+
+## At full size
+
+Five starts of 600 members on 2 billion records had a p50 of 391 to 446 ms, and a p99 of 714 to 1,050 ms. The required p99 is 600. **No change below reaches that, and none was made.**
+
+| Finding | Evidence |
+| --- | --- |
+| The tree has five levels, so the read has eight sequential steps | The builder gives 70,000 to 1 million leaves five levels, and a head has about 400,000 |
+| The hosts add about 15 ms to each step | An empty database on the same machines took 189 / 296 ms for three steps, where the table above predicts 155 |
+| The count of members adds nothing | 600 members with half a core and handshakes of 1 ms took 286 ms at the median and 376 at most, in virtual time with 3 million records |
+| The start is not short of CPU | A process uses 33 to 59 ms until its first answer. About 10 of those initialize packages, none for more than 1 ms. The one client machine examined was over 80% idle |
+| The catalog's check of key types adds no step if the record exists | A trace has the same requests as for version 0.5. If the record is absent, an instance without a cached catalog now reads that afterwards |
+
+Three machines are 2.5% of the starts, and the worst lose half of their CPU time. That they make the p99 is an inference. Each machine of a benchmark now prints how its first and its last start divide.
+
+**Wrong guesses:** that the tree had seven levels, that the handshakes of earlier members starve a start, and that the budget for reads without an owner delays it.
+
+| Option | Verdict, by arithmetic |
+| --- | --- |
+| The probe starts beside the descriptor also with `WithoutCreate` | 28 ms. It would write to a location that has no database. Without that option it does so already |
+| Two copies of each PUT of the probe | 11 ms, for 1,200 more PUTs of one object |
+| A root of 16 pointers | One step. Each flush would rewrite up to 16 upper nodes instead of two |
+| A bulk load builds wider upper nodes | One step, until the first flushes divide them |
+| The catalog is read beside the record | One step for an absent record, and further requests for every other first read |
