@@ -8,6 +8,7 @@ The interval grew by 10 ms per member, to spare the references pings, so 600 mem
 **Fix.** The interval grows by 1.25 ms per member, so up to 800 members wait 3 s, as a small fleet does. Until format 4, the wait still covers the samples of version 0.5.
 
 If the time has moved back, commits then also wait until it has reached the last timestamp that another member may have taken. That adds the size of the change, which is at most 2 s.
+Meanwhile a member's time stands still, which its next selections count as further changes. That adds up to the same again.
 
 | 600 members, `skew=3s` | Seconds of delayed commits after a step |
 | --- | --- |
@@ -18,11 +19,12 @@ If the time has moved back, commits then also wait until it has reached the last
 
 **Cost.** While the step of one clock could change the median, each of the five references gets up to 800 pings per second instead of 100.
 
-**What remains.** The target of 5 s is missed by up to 1 s if the fleet's time moves back by more than about 1.3 s.
+**What remains.** The target of 5 s can be missed if the fleet's time moves back by more than about 0.5 s (computed). A change of 1.9 s took 7.6 s in the worst phase of the samples.
 
 | Option | Verdict |
 | --- | --- |
+| A time that stands still starts no further transition, here or through a reference's reading | Not built. It would save up to 2 s and seems safe, but changes a rule of the timestamp order, and still misses the target |
 | A reference reports its former time for a minute after a step | Not built. After a step that corrects the clocks, members would disagree with store-only instances for that minute |
 | Members keep their time while no majority of the references agrees | Not built. It would avoid both changes, but a member that joins meanwhile must adopt the kept time, and clocks that never agree need a bound on its drift |
 
-**Tests.** `TestCommitsOfLargeFleetWaitUnderFiveSecondsAfterClockStep` and `TestTransitionOutlastsSamplesOfEarlierVersion`.
+**Tests.** `TestCommitsOfLargeFleetWaitUnderFiveSecondsAfterClockStep` and `TestTransitionOutlastsSamplesOfEarlierVersion`. `TestCommitsRecoverWithinFiveSecondsAfterClocksStepBack` is the expected failure.

@@ -8,11 +8,12 @@ import (
 
 	"github.com/nuvola-fleet/ledger/internal/base/config"
 	"github.com/nuvola-fleet/ledger/internal/base/instance"
+	"github.com/nuvola-fleet/ledger/internal/lab/knownbug"
 )
 
-// measureTransition returns for how long commits wait after the median of three references has stepped by 1 s, and the longest
-// time between two samples of one reference. Their clocks are 100 ms apart, so the step of any could change the median.
-func measureTransition(t *testing.T, membership Membership) (waitTime, sampleInterval time.Duration) {
+// measureTransition returns for how long commits wait after the median of three references has stepped by step, the longest time between two samples
+// of one reference, and the time from the step to the last wait. Their clocks are 100 ms apart, so the step of any could change the median.
+func measureTransition(t *testing.T, membership Membership, step time.Duration) (waitTime, sampleInterval, recoveryTime time.Duration) {
 	synctest.Test(t, func(*testing.T) {
 		settings, startedAt := config.NewConfig(), time.Now()
 		settings.Logger = slog.New(slog.DiscardHandler)
@@ -23,32 +24,42 @@ func measureTransition(t *testing.T, membership Membership) (waitTime, sampleInt
 			dueIDs, _ := fleet.UpdateEstimate(membership)
 			for _, id := range dueIDs {
 				offset := time.Duration(id) * 100 * time.Millisecond
-				if time.Since(startedAt) >= stepTime {
-					offset += time.Second
+				if time.Since(startedAt) > stepTime {
+					offset += step
 				}
 				fleet.RecordReading(id, time.Now(), &Reading{MachineID: id, WallTime: time.Now().Add(offset).UnixMicro(), Correction: noCorrection})
 				if id == 1 {
 					sampleInterval, sampledAt = max(sampleInterval, time.Since(sampledAt)), time.Now()
 				}
 			}
-			if _, lag := fleet.getMargins(); lag > tick {
-				waitTime += tick
+			if lead, lag := fleet.getMargins(); max(lead, lag) > tick {
+				waitTime, recoveryTime = waitTime+tick, time.Since(startedAt)-stepTime
 			}
 		}
 	})
-	return waitTime, sampleInterval
+	return waitTime, sampleInterval, recoveryTime
 }
 
 func TestCommitsOfLargeFleetWaitUnderFiveSecondsAfterClockStep(t *testing.T) {
-	waitTime, sampleInterval := measureTransition(t, Membership{MemberCount: 600, HasOnlyCurrentMembers: true})
+	waitTime, sampleInterval, _ := measureTransition(t, Membership{MemberCount: 600, HasOnlyCurrentMembers: true}, time.Second)
 	if waitTime >= 5*time.Second || waitTime < 2*sampleInterval {
 		t.Errorf("waitTime=%v, expected under 5 s and at least twice sampleInterval=%v", waitTime, sampleInterval)
 	}
 }
 
+func TestCommitsRecoverWithinFiveSecondsAfterClocksStepBack(t *testing.T) {
+	bug := knownbug.ExpectFailure(t, "clock-step-delays-commits")
+	_, _, recoveryTime := measureTransition(t, Membership{MemberCount: 600, HasOnlyCurrentMembers: true}, -1900*time.Millisecond)
+	if recoveryTime > 8*time.Second {
+		t.Errorf("recoveryTime=%v, expected at most one sample interval, the transition of 3 s and twice the step", recoveryTime)
+	} else if recoveryTime > 5*time.Second {
+		bug.Errorf("recoveryTime=%v, expected at most 5 s", recoveryTime)
+	}
+}
+
 // A member of version 0.5 samples a reference every 6 s in this fleet.
 func TestTransitionOutlastsSamplesOfEarlierVersion(t *testing.T) {
-	if waitTime, _ := measureTransition(t, Membership{MemberCount: 600}); waitTime < 12*time.Second {
+	if waitTime, _, _ := measureTransition(t, Membership{MemberCount: 600}, time.Second); waitTime < 12*time.Second {
 		t.Errorf("waitTime=%v, expected at least 12 s", waitTime)
 	}
 }

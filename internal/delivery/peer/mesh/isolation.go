@@ -9,6 +9,10 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/policy"
 )
 
+// minOutageTime is the time without any reply from which the timeouts of policy.ProbedPeerCount members show a fault of this instance's network.
+// A cut of a second may end before IsIsolated, because the timeouts that precede that grow with the latency of the store and of the peers.
+const minOutageTime = policy.MaxPingTimeout / 2
+
 // isolation detects that this instance reaches no member, so that its calls need not try them one by one.
 type isolation struct {
 	period atomic.Pointer[isolatedPeriod]
@@ -20,8 +24,8 @@ type isolation struct {
 	// peerTable.mutex guards the other fields. lostCount members have timed out since the last reply of any, the first at firstLostAt.
 	lostCount   int
 	firstLostAt time.Time
-	// reconnectedAt is the time of the reply that ended the last isolation.
-	reconnectedAt time.Time
+	// repliedAt is the time of the last reply, and reconnectedAt that of the one that ended the last isolation.
+	repliedAt, reconnectedAt time.Time
 }
 
 // isolatedPeriod may start in the future. endsAt is zero until a member replies.
@@ -78,10 +82,13 @@ func (t *peerTable) recordTimeoutLocked() (isFirst bool) {
 // endIsolationLocked follows each reply. If the network flaps, the instance stays on the store for a
 // while, as each further cut would delay its calls by the time that it takes to notice it.
 func (t *peerTable) endIsolationLocked() {
-	i := &t.isolation
-	i.lostCount = 0
+	i, now := &t.isolation, time.Now()
+	if i.lostCount >= policy.ProbedPeerCount && now.Sub(i.repliedAt) >= minOutageTime && !t.IsIsolated() {
+		i.period.Store(&isolatedPeriod{startsAt: i.firstLostAt})
+	}
+	i.lostCount, i.repliedAt = 0, now
 	i.shouldPingCaller.Store(false)
-	switch period, now := i.period.Load(), time.Now(); {
+	switch period := i.period.Load(); {
 	case period == nil:
 	case !t.IsIsolated():
 		i.period.Store(nil)

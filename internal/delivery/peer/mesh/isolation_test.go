@@ -1,0 +1,45 @@
+package mesh
+
+import (
+	"testing"
+	"time"
+
+	"github.com/nuvola-fleet/ledger/internal/policy"
+	"github.com/nuvola-fleet/ledger/internal/storeio"
+)
+
+// The timeouts come so late in each cut that the instance is never isolated.
+func TestRepeatedOutagesThatEndBeforeIsolationCountAsFlapping(t *testing.T) {
+	for name, test := range map[string]struct {
+		silence      time.Duration
+		timeoutCount int
+		expected     bool
+	}{
+		"own network":           {time.Second, policy.ProbedPeerCount, true},
+		"other members reply":   {minOutageTime / 10, policy.ProbedPeerCount, false},
+		"idle with a dead peer": {time.Second, 1, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runFleet(t, 0, func(t *testing.T, f *testFleet) {
+				m := f.createInstance(storeio.DatabaseID{})
+				for range 2 {
+					time.Sleep(time.Second)
+					m.recordDelayedReplies(0, 0, time.Millisecond)
+					time.Sleep(test.silence)
+					m.table.mutex.Lock()
+					for range test.timeoutCount {
+						m.table.recordTimeoutLocked()
+					}
+					m.table.mutex.Unlock()
+					if m.IsIsolated() {
+						t.Fatal("IsIsolated=true at the first timeout, expected false")
+					}
+					m.recordDelayedReplies(0, 0, time.Millisecond)
+				}
+				if m.isDegraded() != test.expected {
+					t.Errorf("isDegraded=%t, expected %t", m.isDegraded(), test.expected)
+				}
+			})
+		})
+	}
+}
