@@ -12,5 +12,6 @@ Those runs recorded no lags and no moves, so the share of each cause is not know
 | A slow machine overrode that time, so a head that slows its whole machine moved 300 times in ten minutes | The lag must also be twice that of the previous owner | `TestHeadThatSlowsEachMachineMovesRarely` |
 | A validator moved only as late as any replica, although all strong reads of its head wait for it | From a load of 100, a replica moves as a head does | `TestValidatorLeavesSlowMemberAsHeadDoes` |
 
-In 600 runs of the first test, another member used the new owner 0.2 to 1.5 s after the pause, and 0.7 s in the median. [The options and their numbers](slow-hosts.md) are separate.
+In 600 runs of the first test, another member used the new owner 0.2 to 1.5 s after the pause, and 0.7 s in the median. With 600 members and 40 heads, the owner had given up its head after 0.3 to 0.4 s in three runs.
+[The options and their numbers](slow-hosts.md) are separate.
 A fleet with fewer than four owners has no median, and still relies on pings and on the comparison of whole machines.

@@ -11,6 +11,6 @@ version 0.5 would accept, so the duration is sent as a negative write time, whic
 If the slice itself is the cause, the unit stays four times as long after each move.
 
 **Not covered:** a head with fewer than three replicas, a member that also writes a head, and time that passes in the network or before the handler starts.
-The fix has run only in the planner's model, and the real member's mean, estimated at 270 to 440 ms from the report's totals, is near the threshold.
+The fix has run only with synthetic read times, and the real member's mean, estimated at 270 to 440 ms from the report's totals, is near the threshold.
 
-**Tests.** `TestReplicaLeavesMemberThatAnswersLate`, `TestLateHeadMovesNoReplica` and `TestReplicaThatIsLateOnEachMemberMovesRarely`.
+**Tests.** `TestReplicaLeavesMemberWhoseReadsAreLate`, whose replica moved after 5.3 to 7.2 s in 400 runs, `TestReplicaLeavesMemberThatAnswersLate`, `TestLateHeadMovesNoReplica` and `TestReplicaThatIsLateOnEachMemberMovesRarely`.
