@@ -21,6 +21,12 @@ const (
 	MaxSuspicionDelay = 10 * time.Minute
 )
 
+// GetSuspicionRefreshInterval returns for how long a member ignores its peers' reports of a later roster after one in which only suspicions
+// have changed. Those change ten times per second while a zone is cut off, and the downloads grow with the square of memberCount.
+func GetSuspicionRefreshInterval(memberCount int) time.Duration {
+	return min(time.Duration(memberCount)*3*time.Millisecond, RosterPollInterval/2)
+}
+
 // RosterPollTimeout is a Timeout that includes one interval between polls of the roster. That part does not grow on a slower store.
 type RosterPollTimeout time.Duration
 

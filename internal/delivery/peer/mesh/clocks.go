@@ -54,7 +54,8 @@ func (s clockSampler) updateEstimate(current *view) time.Duration {
 	for _, id := range append(dueIDs, silentIDs...) {
 		m.pings.CheckMember(MemberID(id))
 	}
-	if !isComplete {
+	// An isolated member of a large fleet would try 50 references per second, and ping them all after the cut.
+	if !isComplete && (!m.IsIsolated() || !policy.IsLargeFleet(len(current.ids))) {
 		return policy.MinPingTimeout // A reference that fails is replaced.
 	}
 	return clock.UpdateInterval

@@ -88,5 +88,9 @@ func (t *peerTable) getSuspicionOverdue(id MemberID) time.Duration {
 	if p.suspectedAt.After(p.unreachableAt) {
 		return time.Since(p.suspectedAt) - min(t.store.GetDelay(policy.EvictionDelay)+p.suspectedAt.Sub(p.unreachableAt), policy.MaxSuspicionDelay)
 	}
-	return time.Since(p.unreachableAt) - policy.MaxPingTimeout
+	overdue := time.Since(p.unreachableAt) - policy.MaxPingTimeout
+	if p.suspectedAt.After(p.repliedAt) { // Each member that notices the same outage later would otherwise repeat the suspicion.
+		return min(overdue, time.Since(p.suspectedAt)-t.store.GetDelay(policy.EvictionDelay))
+	}
+	return overdue
 }

@@ -167,17 +167,21 @@ func (f *rosterFollower) observeVersion(version uint64) {
 // followRoster sends every GET of the roster.
 func (f *rosterFollower) followRoster(ctx context.Context) {
 	r := &f.refresher
+	var reportsIgnoredUntil time.Time
 	for pollAt := time.Now().Add(policy.RosterPollInterval); background.SleepUnless(ctx, time.Until(pollAt), r.requested) == nil; {
 		r.mutex.Lock()
 		finished, hasWaiter := r.finished, r.hasWaiter
 		r.finished, r.hasWaiter = make(chan struct{}), false
 		r.mutex.Unlock()
 		current, startedAt := f.view.Load(), time.Now()
-		if r.reportedVersion.Swap(0) <= current.version && !hasWaiter && startedAt.Before(pollAt) {
+		if (r.reportedVersion.Swap(0) <= current.version || startedAt.Before(reportsIgnoredUntil)) && !hasWaiter && startedAt.Before(pollAt) {
 			continue
 		}
 		f.reportFailure(ctx, f.loadRoster(ctx))
 		close(finished)
+		if next := f.view.Load(); next.version != current.version && slices.Equal(next.ids, current.ids) {
+			reportsIgnoredUntil = startedAt.Add(policy.GetSuspicionRefreshInterval(len(next.ids)))
+		}
 		pollAt = startedAt.Add(f.Settings.AddJitter(policy.RosterPollInterval))
 		_ = background.SleepFor(ctx, policy.MinRosterRefreshInterval-time.Since(startedAt)) // The loop condition checks ctx.
 	}
