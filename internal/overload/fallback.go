@@ -69,10 +69,15 @@ func (s *State) ReserveFallback(ctx context.Context, memberCount, size int) (isR
 	if s.fallback.reserveBytes(size, memberCount, s.isStoreBusy()) {
 		return true, nil
 	}
+	return false, s.RefuseFallback(ctx)
+}
+
+// RefuseFallback is the result of ReserveFallback for a read while the budget is spent.
+func (s *State) RefuseFallback(ctx context.Context) error {
 	if isRefusableRead(ctx) {
-		return false, ErrShed
+		return ErrShed
 	}
-	return false, background.SleepFor(ctx, s.environment.AddJitter(signalMemory/2))
+	return background.SleepFor(ctx, s.environment.AddJitter(signalMemory/2))
 }
 
 // ReleaseFallback ends a successful ReserveFallback of size. RecordDownload has counted the actual bytes.

@@ -3,6 +3,8 @@ package partition
 import (
 	"context"
 	"errors"
+	"strings"
+	"time"
 
 	"github.com/nuvola-fleet/ledger/internal/base/failure"
 	"github.com/nuvola-fleet/ledger/internal/base/telemetry"
@@ -99,6 +101,9 @@ func (m *Manager) ShouldShedRead(ctx context.Context) bool {
 
 // bypassOwner loads a head from the store within the fallback budget. It returns neither a view nor an error after a wait for that budget.
 func (m *Manager) bypassOwner(ctx context.Context, start string, freshness Freshness) (*View, error) {
+	if overload.GetPriority(ctx) <= overload.PriorityRead && m.isDownloadPaused(start, freshness) {
+		return nil, m.Overload.RefuseFallback(ctx)
+	}
 	expectedSize := 0 // The count of calls before the instance has joined is limited already.
 	// The readers of a head share one GET at a time, so only one of them reserves its size.
 	if _, isShared := m.partialViews.reservedHeads.LoadOrStore(start, true); !isShared {
@@ -113,7 +118,31 @@ func (m *Manager) bypassOwner(ctx context.Context, start string, freshness Fresh
 		return nil, err
 	}
 	defer m.Overload.ReleaseFallback(ctx, expectedSize)
-	return m.heads.LoadView(ctx, start, freshness)
+	view, err := m.heads.LoadView(ctx, start, freshness)
+	m.pauseDownloads(view)
+	return view, err
+}
+
+// pauseDownloads keeps an isolated member of a large fleet to its share of the downloads of view's head, if that is busy.
+// One server holds the head, so the budget of the whole fleet would delay its PUTs.
+func (m *Manager) pauseDownloads(view *View) {
+	memberCount := m.Peers.Mesh.GetRosterSize()
+	if view == nil || view.Load.SlotCount == 0 || !policy.IsLargeFleet(memberCount) || !m.Peers.Mesh.IsIsolated() {
+		return
+	}
+	start := strings.Clone(view.Keys.Start)
+	if _, isPaused := m.partialViews.pausedHeads.LoadOrStore(start, true); !isPaused {
+		time.AfterFunc(policy.GetHeadHedgeInterval(view.MemorySize, memberCount)-time.Since(view.RequestedAt), func() { m.partialViews.pausedHeads.Delete(start) })
+	}
+}
+
+// isDownloadPaused reports whether a read of the head at start needs a GET that pauseDownloads forbids.
+func (m *Manager) isDownloadPaused(start string, freshness Freshness) bool {
+	if _, isPaused := m.partialViews.pausedHeads.Load(start); !isPaused || !m.Peers.Mesh.IsIsolated() {
+		return false
+	}
+	cached := m.heads.GetView(start)
+	return cached == nil || !freshness.AcceptsRequest(cached.Sequence, cached.RequestedAt)
 }
 
 func (h routeHost) LoadStoredView(ctx context.Context, start string, freshness Freshness) (*View, error) {

@@ -27,6 +27,8 @@ type sharedPartialViews struct {
 	polls singleflight.Group
 	// reservedHeads has the start keys for which a call of bypassOwner reserves the size of a GET.
 	reservedHeads sync.Map
+	// pausedHeads has the start keys of pauseDownloads.
+	pausedHeads sync.Map
 }
 
 // loadOwnerPartialView calls the owner. The waits that one commit wakes make one call per instance.

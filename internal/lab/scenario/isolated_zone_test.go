@@ -1,6 +1,8 @@
 package scenario_test
 
 import (
+	"math/rand/v2"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -65,4 +67,35 @@ func TestMailboxHasEncodingOfItsHeadsFormat(t *testing.T) {
 			}, options...)
 		})
 	}
+}
+
+// The fleet's budget alone would allow about 30 downloads.
+func TestIsolatedMemberOfLargeFleetDownloadsBusyHeadAtItsShare(t *testing.T) {
+	const headSize, duration = 200_000, 6 * time.Second
+	runScenario(t, threePartitions, func(c *cluster) {
+		pairs, random := []string{"c=1"}, rand.NewChaCha8([32]byte{})
+		for _, key := range formatKeys("a/%03d", headSize/2000) {
+			value := make([]byte, 2000)
+			_, _ = random.Read(value) // It never fails. Compression must not reduce the size of the head.
+			pairs = append(pairs, key+"="+string(value))
+		}
+		paused := c.openInstance(withDedicatedStatus, withLongExpiry).pauseBeforeFlip(putValues(pairs...))
+		f := &cutFleet{fleet: c.openFleet(policy.MaxSlotCount + 1)}
+		f.owner, f.caller = f.selectRoles("a")
+		writer := f.members[slices.IndexFunc(f.members, func(m *member) bool { return m != f.owner && m != f.caller })]
+		stopLoops := c.startClosedLoops([]*member{writer}, 2, incrementValues("a"))
+		time.Sleep(2 * time.Second)
+		f.caller.commitValues("a/warm=1")
+		f.caller.SetCut(true, true)
+		f.caller.commitValues("a/first=1")
+		f.caller.ClearRequests()
+		refusedCount := f.countRefusedReads(int(duration/(100*time.Millisecond)), 100*time.Millisecond, "a/first")
+		getCount := len(f.caller.GetRequests(f.matchHead(scenario.MethodGet, "a")))
+		c.t.Logf("getCount=%d refusedCount=%d", getCount, refusedCount)
+		if maxCount := 2 + int(duration/policy.GetHeadHedgeInterval(headSize, len(f.members))); getCount == 0 || getCount > maxCount {
+			c.t.Errorf("getCount=%d, expected 1 to %d", getCount, maxCount)
+		}
+		stopLoops()
+		paused.resumeFlip().requireCommit()
+	}, withCombining, withFixedLayout)
 }

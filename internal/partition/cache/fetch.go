@@ -53,6 +53,9 @@ func (h storedHead) GetFetchInterval(outstandingCount int) (interval time.Durati
 		if interval = h.store.GetDelay(policy.OwnerFetchInterval); h.store.Overload.IsStoreRefusing() {
 			interval *= policy.RefusedFetchIntervalFactor
 		}
+		if cached := h.GetView(h.start); cached != nil && cached.Load.SlotCount > 0 { // Each GET of a busy head downloads it.
+			interval = max(interval, policy.GetHeadHedgeInterval(cached.MemorySize, 1))
+		}
 	}
 	maxCount := int(delivery.MaxFetchCount * h.store.GetSpareShare())
 	return interval, outstandingCount > 0 && (outstandingCount >= maxCount || h.store.Overload.IsFallingBack() || h.store.IsCongested(h.GetName(h.start)))

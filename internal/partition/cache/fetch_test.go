@@ -9,6 +9,7 @@ import (
 
 	"github.com/nuvola-fleet/ledger/internal/base/config"
 	"github.com/nuvola-fleet/ledger/internal/delivery"
+	"github.com/nuvola-fleet/ledger/internal/delivery/peer/memnet"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
 	_ "github.com/nuvola-fleet/ledger/internal/lab/racetest"
@@ -140,4 +141,18 @@ func TestOverloadedHeadGetsFewRequestsAndRecovers(t *testing.T) {
 			})
 		})
 	}
+}
+
+// Each GET of a head that keeps changing downloads it, and one server sends them all.
+func TestMemberSpacesOverlappingGetsOfLargeBusyHead(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const maxGetCount = 40
+		heads, store := openTestHeads(t)
+		heads.store.Settings.Peers = memnet.NewNetwork(1, memnet.Conditions{}).AddNode()
+		view := heads.GetView(keyrange.UserNamespace)
+		view.MemorySize, view.Load.SlotCount = 1<<20, 1
+		if getCount, failureCount := readForOneSecond(t, heads, store, time.Second); getCount > maxGetCount || failureCount > 0 {
+			t.Errorf("getCount=%d failureCount=%d, expected at most %d and 0", getCount, failureCount, maxGetCount)
+		}
+	})
 }
