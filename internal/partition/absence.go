@@ -9,6 +9,7 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
 	"github.com/nuvola-fleet/ledger/internal/format/tree"
+	"github.com/nuvola-fleet/ledger/internal/overload"
 	"github.com/nuvola-fleet/ledger/internal/policy"
 )
 
@@ -29,10 +30,14 @@ func (p Planner) ShouldSearchAhead(view *View, hasReads bool) bool {
 
 // FindAbsenceRevision returns a recent revision of view's head such that each of keys has had no value in it or in a later one, or 0.
 func (p Planner) FindAbsenceRevision(ctx context.Context, view *View, keys []string) uint64 {
-	if !p.canSearchAbsence(view, keys) {
-		return 0
+	switch {
+	case p.canSearchAbsence(view, keys):
+		return p.searchAbsence(ctx, view, keys)
+	case view.IsPartial() && len(keys) > 0 && p.manager.Peers.SharesSearchWithOwner(view):
+		// The mailbox has admitted the transaction, and a refusal would leave the search to the owner.
+		return p.findAbsenceInSlice(overload.WithPriority(ctx, max(overload.GetPriority(ctx), overload.PriorityRunningCommit)), view, keys)
 	}
-	return p.searchAbsence(ctx, view, keys)
+	return 0
 }
 
 // SearchAbsenceAtReplicas is the search of an owner for a caller that reaches no replica. Loading the leaves itself would delay its flushes.

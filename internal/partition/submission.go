@@ -158,7 +158,16 @@ func (m *Manager) GetWriteBaseFreshness(maxAge time.Duration, acceptsPartialView
 // findNextHead returns a head that has owned the routing key after last. An owner usually knows one without a GET.
 func (s *Submission) findNextHead(ctx context.Context, last *View) (*View, error) {
 	m, position := s.manager, directory.Position{Key: s.request.RoutingKey}
-	view, err := m.loadPosition(ctx, position, demand{m.GetWriteBaseFreshness(policy.MaxWriteBaseAge, s.extent != nil), s.extent})
+	if s.mayApply && s.request.Kind == head.KindCommit {
+		ctx = overload.WithPriority(ctx, overload.PriorityInDoubt)
+	}
+	var view *View
+	var err error
+	if freshness := m.GetWriteBaseFreshness(policy.MaxWriteBaseAge, s.extent != nil); s.extent != nil && m.Peers != nil && m.Peers.Mesh.IsIsolated() {
+		view, err = m.Planner.LocateHead(ctx, position.Key, freshness) // That takes one GET, and a call through a mailbox takes six requests.
+	} else {
+		view, err = m.loadPosition(ctx, position, demand{freshness, s.extent})
+	}
 	if err != nil || view.IsActive() && view.TreeVersion >= last.TreeVersion && view.Keys.Start != last.Keys.Start {
 		return view, err
 	}

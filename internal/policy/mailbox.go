@@ -13,7 +13,7 @@ const (
 	// MaxSlotCount bounds the slots that a head names, and those of a mailbox with one reply object.
 	MaxSlotCount = 64
 	// MaxGroupedSlotCount bounds the slots of a mailbox with a reply object for each SlotGroupSize of them. That many take
-	// the 1,200 calls per second of the busiest heads with a quarter of lost races, and their polls cost the owner a fifth of a core.
+	// the 1,200 calls per second of the busiest heads with a quarter of lost races.
 	MaxGroupedSlotCount, SlotGroupSize = 256, 16
 )
 
@@ -39,6 +39,13 @@ func GetReplyRetention(laterSize int) Timeout {
 // GetSlotCount returns how many slots take writeRate PUTs per second with few lost races.
 func GetSlotCount(writeRate float64, roundTrip time.Duration) uint64 {
 	return min(1+uint64(writeRate/ScaleRate(2.5, roundTrip)), MaxGroupedSlotCount)
+}
+
+// GetCallPollInterval returns the pause between an owner's reads of each of slotCount slots of an open mailbox, which is at least
+// minInterval. That makes at most about 500 GETs per second, or a sixth of a core. The longest pause stays well below SlotMemory.
+func GetCallPollInterval(slotCount uint64, minInterval time.Duration) time.Duration {
+	const timePerSlot = 1600 * time.Microsecond
+	return max(time.Duration(min(slotCount, MaxGroupedSlotCount))*timePerSlot, minInterval)
 }
 
 // GetReplyPollInterval returns the pause between the polls for a call of age. It grows from minInterval, so that a late owner adds few GETs.

@@ -14,16 +14,36 @@ import (
 
 // A refusal by the owner costs the store as much as a served call, and leaves a Commit in doubt. So the callers refuse.
 // Each meets a head too rarely to measure it, so the owner measures all calls and publishes their mean time.
+// A queue in the store delays that figure too, so a caller also goes by the duration of its own GETs of it.
 
-// getUsualCallTime returns the time within which most calls have a reply if nothing is queued: the GET and the PUT of a slot, its poll, two PUTs and a poll.
-func (s *Service) getUsualCallTime() time.Duration {
-	return 3*s.getPollInterval() + 6*s.store.GetRoundTrip()
+// GetUsualCallTime returns the time within which most calls have a reply if nothing is queued: the GET and the PUT of a slot, its poll, two PUTs and a poll.
+func (s *Service) GetUsualCallTime() time.Duration { return s.computeCallTime(s.store.GetRoundTrip()) }
+
+func (s *Service) computeCallTime(roundTrip time.Duration) time.Duration {
+	return 3*s.getPollInterval() + 6*roundTrip
 }
 
-// EstimateCallTime returns the time within which most calls to the head at start have a reply.
-func (s *Service) EstimateCallTime(start string) time.Duration {
+// estimateCallTime returns the time within which most calls to the head at start have a reply.
+func (s *Service) estimateCallTime(start string) time.Duration {
 	known, _ := s.statuses.Get(start)
-	return policy.EstimateMailboxCallTime(known.callTime, s.getUsualCallTime())
+	return max(policy.EstimateMailboxCallTime(known.callTime, s.GetUsualCallTime()), s.computeCallTime(known.confirmedGetTime))
+}
+
+// answeredCall is the last call of an instance to one mailbox that has had a reply.
+type answeredCall struct {
+	duration time.Duration
+	endedAt  time.Time
+}
+
+// HasTimeForCall reports whether a call to the head at start will probably have a reply by the deadline of ctx.
+// The published time lags behind a growing queue, so a call that has just ended counts too.
+func (s *Service) HasTimeForCall(ctx context.Context, start string) bool {
+	required := s.estimateCallTime(start)
+	if last, _ := s.lastCalls.Get(start); time.Since(last.endedAt) < time.Duration(policy.SlotMemory) {
+		required = max(required, min(last.duration, s.store.GetDelay(policy.MailboxTimeout))*5/4)
+	}
+	deadline, hasDeadline := ctx.Deadline()
+	return !hasDeadline || time.Until(deadline) >= required
 }
 
 // AdmitTransaction returns overload.ErrShed if the mailbox of the head at start has no capacity for a transaction that has sent nothing.
@@ -34,7 +54,20 @@ func (s *Service) AdmitTransaction(ctx context.Context, start string) error {
 	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
 		remaining = time.Until(deadline)
 	}
-	share := policy.GetAdmittedShare(known.callTime, s.getUsualCallTime(), remaining)
+	// A transaction needs two calls. A single slow GET is no queue.
+	isTooSlow := func(getTime time.Duration) bool {
+		return getTime > 2*policy.ReferenceRoundTrip && remaining < 2*s.computeCallTime(getTime)
+	}
+	if isTooSlow(known.getTime) && !isTooSlow(known.confirmedGetTime) {
+		if _, err := s.LoadView(ctx, start, policy.Interval(0)); ctx.Err() != nil {
+			return err // The transaction's next request reports any other.
+		}
+		known, _ = s.statuses.Get(start)
+	}
+	share := policy.GetAdmittedShare(known.callTime, s.GetUsualCallTime(), remaining)
+	if isTooSlow(known.confirmedGetTime) {
+		share = 0
+	}
 	if share == 1 || !s.IsKnownOpen(start) || s.admission.getFraction(interval, s.Settings.GetRandomFraction) < share {
 		return nil
 	}

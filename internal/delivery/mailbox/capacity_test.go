@@ -223,10 +223,36 @@ func TestRunningCallIsNotPostedAgain(t *testing.T) {
 	}
 }
 
-// The link has under half of the mailbox's demand. Its queue delays the published call time too, so the refusals begin late.
+// saturatingLoad has a link with under half of the mailbox's demand.
+var saturatingLoad = mailboxLoad{owner: delayedOwner{}, isGrouped: true, callsPerSecond: meanCallRate, duration: 8 * time.Second, capacity: makeLink(5e6, "node")}
+
+// The queue of the link delays the published call time too. Without the callers' own measurement, over 2,000 of the 2,400 calls time out.
+func TestMailboxOnSaturatedStorageNodeRefusesMostCallsThatWouldTimeOut(t *testing.T) {
+	const maxFailedCount = 1000
+	if result := saturatingLoad.runLoad(t); len(result.latencies)-result.answeredCount > maxFailedCount {
+		t.Errorf("failedCount=%d, expected at most %d", len(result.latencies)-result.answeredCount, maxFailedCount)
+	}
+}
+
+func TestOwnerOfBusiestMailboxSendsFewPolls(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const seconds, maxGetRate = 2, 800
+		store := newFixedLatencyStore(t)
+		owner := newTestService(t, store)
+		owner.Tasks.StartGoroutine(func(ctx context.Context) {
+			owner.ServeCalls(ctx, "", delayedOwner{}, ServerOptions{PostRate: maxCallRate, IsGrouped: true})
+		})
+		time.Sleep(seconds * time.Second)
+		if getRate := store.GetCounts().GetCount / seconds; getRate > maxGetRate {
+			t.Errorf("getRate=%d, expected at most %d", getRate, maxGetRate)
+		}
+	})
+}
+
+// The calls of the first second are in flight while the queue of the link grows.
 func TestMailboxOnSaturatedStorageNodeRefusesCallsBeforeTheyAreSent(t *testing.T) {
 	bug := knownbug.ExpectFailure(t, "peer-cut-collapses")
-	result := mailboxLoad{owner: delayedOwner{}, isGrouped: true, callsPerSecond: meanCallRate, duration: 8 * time.Second, capacity: makeLink(5e6, "node")}.runLoad(t)
+	result := saturatingLoad.runLoad(t)
 	if failedCount := len(result.latencies) - result.answeredCount; failedCount > len(result.latencies)/1000 {
 		bug.Errorf("failedCount=%d of %d calls that were not refused, expected at most 0.1%%", failedCount, len(result.latencies))
 	}

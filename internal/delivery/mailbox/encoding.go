@@ -27,7 +27,7 @@ type reply struct {
 	payload      string
 }
 
-// replyObject is an object that the owner writes. Only that of group 0 has a slotCount, a view and a callTime.
+// replyObject is an object that the owner writes. Only that of group 0 has a slotCount, a view, a callTime and requestsSearches.
 type replyObject struct {
 	// writtenAt is a convergent time. slotCount is 0 if the mailbox is closed.
 	writtenAt, slotCount uint64
@@ -40,7 +40,8 @@ type replyObject struct {
 	// callTime is the mean time of recent calls.
 	callTime time.Duration
 	// runningIDs has the late calls that the owner is still handling.
-	runningIDs []uint64
+	runningIDs       []uint64
+	requestsSearches bool
 }
 
 // encodeSlot returns a body that never repeats, because the last of calls has a new pair of id and postedAt.
@@ -92,6 +93,7 @@ func encodeReplyObject(o replyObject, nonce uint64) []byte {
 	if o.isGrouped {
 		e.PutInt(int64(o.callTime))
 		codec.PutList(&e, o.runningIDs, (*codec.Encoder).PutUint)
+		e.PutBool(o.requestsSearches)
 	}
 	return codec.SealTransientEnvelope(codec.KindMailboxReplies, e.Bytes)
 }
@@ -103,6 +105,7 @@ func decodeReplyObject(body []byte) replyObject {
 		o.replies = codec.GetList(d, func(d *codec.Decoder) reply { return reply{d.GetUint(), d.GetBool(), d.GetString()} })
 		if o.isGrouped = d.GetRemainingSize() > 0; o.isGrouped {
 			o.callTime, o.runningIDs = time.Duration(d.GetInt()), codec.GetList(d, (*codec.Decoder).GetUint)
+			o.requestsSearches = d.GetBool()
 		}
 		return o
 	})

@@ -40,7 +40,7 @@ func FuzzSlot(f *testing.F) {
 }
 
 func FuzzReplyObject(f *testing.F) {
-	seed := replyObject{1, 2, "view", []reply{{3, false, "payload"}, {4, true, ""}}, true, time.Second, []uint64{6}}
+	seed := replyObject{1, 2, "view", []reply{{3, false, "payload"}, {4, true, ""}}, true, time.Second, []uint64{6}, true}
 	if decoded := decodeReplyObject(encodeReplyObject(seed, 5)); !reflect.DeepEqual(decoded, seed) {
 		f.Fatalf("decoded=%v, expected %v", decoded, seed)
 	}

@@ -15,6 +15,11 @@ func (s *Service) HasJustClosed(start string) bool {
 	return known.slotCount == 0 && time.Since(known.closedAt) < s.store.GetDelay(policy.SlotMemory)
 }
 
+// ExpectOpening makes HasJustClosed true for the head at start, which has been split from one with an open mailbox, unless its status is known.
+func (s *Service) ExpectOpening(start string) {
+	s.statuses.ContainsOrAdd(strings.Clone(start), status{closedAt: time.Now()})
+}
+
 // RequestOpening starts to post an empty call to the first slot of the head at start, which the owner
 // of a busy head always polls. One such call serves all callers, so a lost race needs no retry.
 func (s *Service) RequestOpening(start string) {

@@ -139,6 +139,8 @@ type slotContent struct {
 	postings []postingID
 	// readAt is when the last answered GET was sent.
 	readAt time.Time
+	// hasDroppedCall means that a call has arrived without a server.
+	hasDroppedCall bool
 }
 
 // postingID has the time too, because a call that is posted again keeps its id.
@@ -149,7 +151,8 @@ func (r *reader) pollSlot(ctx context.Context, index uint64) {
 	for isNamed := true; isNamed; {
 		startedAt, previousReadAt, pause := time.Now(), known.readAt, time.Duration(0)
 		entries := r.readNewEntries(ctx, index, &known)
-		postCount := r.dispatchEntries(ctx, index, entries, time.Since(cmp.Or(previousReadAt, startedAt))/2)
+		postCount, hasDroppedCall := r.dispatchEntries(ctx, index, entries, time.Since(cmp.Or(previousReadAt, startedAt))/2)
+		known.hasDroppedCall = known.hasDroppedCall || hasDroppedCall
 		r.updateReader(r.address, func(*reader) {
 			if postCount > 0 {
 				r.postRate, r.receivedAt = r.getPostRateLocked()+float64(postCount)/r.getRateWindowLocked(), time.Now()
@@ -157,8 +160,10 @@ func (r *reader) pollSlot(ctx context.Context, index uint64) {
 			switch isNamed = ctx.Err() == nil && time.Now().Before(r.pollUntil[index]); {
 			case !isNamed:
 				r.pollUntil[index], r.polledCount = time.Time{}, r.polledCount-1
+			case r.server != nil && known.hasDroppedCall: // Its caller saw the mailbox of the former owner, and is waiting for a reply.
+				known = slotContent{}
 			case r.server != nil:
-				pause = r.Settings.AddJitter(r.getPollInterval())
+				pause = r.Settings.AddJitter(policy.GetCallPollInterval(r.polledCount, r.getPollInterval()))
 			case time.Since(r.receivedAt) < r.store.GetDelay(policy.SlotMemory):
 				pause = r.store.GetDelay(policy.GetSlotPollInterval(r.polledCount)) - time.Since(startedAt)
 			default:
@@ -173,6 +178,9 @@ func (r *reader) pollSlot(ctx context.Context, index uint64) {
 func (r *reader) readNewEntries(ctx context.Context, index uint64, known *slotContent) (added []postedCall) {
 	ctx, cancel := context.WithTimeout(ctx, r.store.GetDelay(policy.CombinerRequestTimeout))
 	defer cancel()
+	if index >= policy.SlotGroupSize { // An owner of that many slots is often late itself, and hedges would add a tenth to its polls.
+		ctx = storeio.WithLateHedges(ctx)
+	}
 	sentAt := time.Now()
 	object, err := r.store.GetObject(storeio.WithFinalRefusals(ctx), r.getSlotName(r.address, index), known.eTag)
 	if err != nil {
@@ -183,7 +191,7 @@ func (r *reader) readNewEntries(ctx context.Context, index uint64, known *slotCo
 		}
 		return nil
 	}
-	next := slotContent{eTag: object.ETag, readAt: sentAt}
+	next := slotContent{eTag: object.ETag, readAt: sentAt, hasDroppedCall: known.hasDroppedCall}
 	for _, c := range r.address.decodeEntries(object.Body) {
 		// The first GET returns the entries of an earlier period. A sender whose clock is only wrong posts again.
 		isOld := known.eTag == objectstore.NoETag && !r.isWithin(policy.MailboxTimeout, r.store.GetConvergentMicros(), c.postedAt)
@@ -197,10 +205,10 @@ func (r *reader) readNewEntries(ctx context.Context, index uint64, known *slotCo
 }
 
 // dispatchEntries returns the count of PUTs that have posted entries, which have been in the slot at slotIndex for about pollDelay.
-// Without a server it drops the calls, whose callers find the mailbox closed.
-func (r *reader) dispatchEntries(ctx context.Context, slotIndex uint64, entries []postedCall, pollDelay time.Duration) (postCount int) {
+// Without a server it drops the calls.
+func (r *reader) dispatchEntries(ctx context.Context, slotIndex uint64, entries []postedCall, pollDelay time.Duration) (postCount int, hasDroppedCall bool) {
 	if len(entries) == 0 {
-		return 0
+		return 0, false
 	}
 	var current *server
 	r.updateReader(r.address, func(*reader) { current = r.server })
@@ -215,11 +223,12 @@ func (r *reader) dispatchEntries(ctx context.Context, slotIndex uint64, entries 
 		} else if current != nil {
 			current.startHandler(c, slotIndex, pollDelay)
 		} else {
+			hasDroppedCall = true
 			r.updateReader(r.address, func(*reader) { r.unservedAt = time.Now() })
 		}
 	}
 	ctx, cancel := context.WithTimeout(ctx, r.store.GetDelay(policy.CombinerRequestTimeout))
 	defer cancel()
 	r.receiveRequests(ctx, requests)
-	return postCount
+	return postCount, hasDroppedCall
 }

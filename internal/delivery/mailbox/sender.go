@@ -71,6 +71,9 @@ func (s *Service) SendCall(ctx context.Context, start string, request []byte, ne
 	})
 	select {
 	case <-c.done:
+		if needsReply && c.err == nil {
+			s.lastCalls.Add(strings.Clone(start), answeredCall{time.Since(c.startedAt), time.Now()})
+		}
 		return c.reply, c.err
 	case <-ctx.Done():
 		return nil, ctx.Err()
@@ -120,7 +123,7 @@ func (s *sender) runRound(ctx context.Context, calls []*call) error {
 			return err
 		}
 	}
-	if batch = slices.DeleteFunc(batch, (*call).hasEnded); len(batch) == 0 {
+	if batch = slices.DeleteFunc(batch, func(c *call) bool { return c.hasEnded() || time.Until(c.postAt) > 0 }); len(batch) == 0 {
 		return nil
 	}
 	return s.postCalls(ctx, batch)
@@ -149,7 +152,7 @@ func (s *sender) postCalls(ctx context.Context, batch []*call) error {
 			return err
 		}
 		if isStored {
-			s.recordPostings(batch, indexes, getGroup(slot.Index, known.isGrouped))
+			s.recordPostings(batch, indexes, getGroup(slot.Index, known.isGrouped), known.slotCount)
 			return nil
 		}
 		s.lostRaceCount++
@@ -168,18 +171,24 @@ func (s *sender) selectSlot(known status) uint64 {
 	if !known.isGrouped {
 		return s.Settings.GetRandom() % known.slotCount
 	}
-	first := getGroup(s.groupSelector%known.slotCount, true) * policy.SlotGroupSize
+	// Each transaction downloads the reply object of group 0. With the replies of a busy mailbox, refused ones would sustain an overload of the store.
+	var skippedCount uint64
+	if known.slotCount > 2*policy.SlotGroupSize {
+		skippedCount = policy.SlotGroupSize
+	}
+	first := getGroup(skippedCount+s.groupSelector%(known.slotCount-skippedCount), true) * policy.SlotGroupSize
 	return first + s.Settings.GetRandom()%min(known.slotCount-first, policy.SlotGroupSize)
 }
 
-func (s *sender) recordPostings(batch []*call, indexes []int, group uint64) {
+func (s *sender) recordPostings(batch []*call, indexes []int, group, slotCount uint64) {
+	pollTime := (s.getPollInterval() + policy.GetCallPollInterval(slotCount, s.getPollInterval())) / 2
 	s.lostRaceCount = 0
 	s.Telemetry.AddCount(telemetry.OwnerMailboxCall, len(indexes))
 	for _, index := range indexes {
 		c := batch[index]
 		c.postCount, c.group = c.postCount+1, group
 		s.scheduleRepost(c)
-		c.pollAt = time.Now().Add(s.getPollInterval() + 3*s.store.GetRoundTrip()) // The owner's poll, and its two PUTs.
+		c.pollAt = time.Now().Add(pollTime + 3*s.store.GetRoundTrip()) // The owner's poll, and its two PUTs.
 		if !c.needsReply {
 			c.setResult(nil, nil)
 		}
@@ -194,7 +203,7 @@ func (s *sender) pollReplies(ctx context.Context, calls []*call) error {
 		if c.postCount > 0 && time.Until(c.pollAt) <= 0 && !slices.Contains(groups, c.group) {
 			groups = append(groups, c.group)
 		}
-		hasLateCall = hasLateCall || time.Since(c.startedAt) > s.store.GetDelay(policy.SlotMemory)
+		hasLateCall = hasLateCall || time.Since(c.startedAt) > s.getUsualDelay(policy.SlotMemory)
 	}
 	objects := make([]replyObject, len(groups))
 	err := background.RunParallel(ctx, len(groups), func(ctx context.Context, index int) (err error) {
@@ -239,5 +248,5 @@ func (s *sender) applyReplyObject(c *call, object *replyObject) {
 }
 
 func (s *sender) scheduleRepost(c *call) {
-	c.postAt = time.Now().Add(time.Duration(c.postCount+1) * s.store.GetDelay(policy.SlotMemory))
+	c.postAt = time.Now().Add(max(time.Duration(c.postCount+1)*s.getUsualDelay(policy.SlotMemory), s.estimateCallTime(s.start)))
 }

@@ -30,14 +30,17 @@ type ServerOptions struct {
 	PostRate float64
 	// IsGrouped gives each group of slots a reply object. Only callers that read format 4 can decode those.
 	IsGrouped bool
+	// RequestsSearches, which may be nil, gives the result of the callers' Service.RequestsSearches in a grouped mailbox.
+	RequestsSearches func() bool
 }
 
 // server is an open mailbox.
 type server struct {
 	*Service
-	start     string
-	owner     Owner
-	isGrouped bool
+	start            string
+	owner            Owner
+	isGrouped        bool
+	requestsSearches func() bool
 	// ctx ends when the mailbox closes.
 	ctx context.Context
 
@@ -54,7 +57,7 @@ type server struct {
 func (s *Service) ServeCalls(ctx context.Context, start string, owner Owner, options ServerOptions) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	v := &server{Service: s, start: start, owner: owner, isGrouped: options.IsGrouped, ctx: ctx, calledAt: time.Now()}
+	v := &server{Service: s, start: start, owner: owner, isGrouped: options.IsGrouped, requestsSearches: options.RequestsSearches, ctx: ctx, calledAt: time.Now()}
 	first := newReplyGroup(v, 0)
 	v.groups[0] = first
 	s.updateReader(Address{Start: start}, func(r *reader) {
@@ -75,7 +78,7 @@ func (v *server) getIdleTime() time.Duration {
 	return time.Since(v.calledAt)
 }
 
-// addStatus completes the reply object of group 0. It follows the listing of the replies, so the view has the effect of each.
+// addStatus completes the reply object of group 0. It follows the listing of the replies, so the view has the effect of those in that object.
 func (v *server) addStatus(ctx context.Context, next *replyObject, isOpen bool) error {
 	if isOpen {
 		v.updateReader(Address{Start: v.start}, func(r *reader) {
@@ -85,6 +88,7 @@ func (v *server) addStatus(ctx context.Context, next *replyObject, isOpen bool) 
 	}
 	view, err := v.owner.EncodeView(ctx)
 	next.view, next.callTime = string(view), v.getCallTime()
+	next.requestsSearches = v.requestsSearches != nil && v.requestsSearches()
 	return err
 }
 
@@ -162,4 +166,7 @@ func (g *replyGroup) endCall(running *runningCall, c postedCall, payload []byte,
 	}
 	g.replies, g.unstoredStarts = append(g.replies, reply{c.id, err != nil, string(payload)}), append(g.unstoredStarts, startedAt)
 	background.NotifyChannel(g.answered)
+	if g.index > 1 { // Group 0 has no calls then, but its view and its call time have changed.
+		background.NotifyChannel(g.groups[0].answered)
+	}
 }

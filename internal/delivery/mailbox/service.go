@@ -53,6 +53,7 @@ type Service struct {
 	senders     keyed.Map[senderState]
 	// openings has the time of the last RequestOpening that has sent a request.
 	openings  *lru.Cache[string, time.Time]
+	lastCalls *lru.Cache[string, answeredCall]
 	admission admissionDraw
 
 	receiveRequests func(context.Context, []*head.Request)
@@ -62,11 +63,13 @@ type Service struct {
 
 // status is what a GET of a reply object has returned at readAt. slotCount is 0 if the mailbox is closed.
 type status struct {
-	slotCount uint64
-	view      string
-	isGrouped bool
-	callTime  time.Duration
-	readAt    time.Time
+	slotCount                   uint64
+	view                        string
+	isGrouped, requestsSearches bool
+	callTime                    time.Duration
+	readAt                      time.Time
+	// getTime is the duration of that GET. confirmedGetTime is the lower of it and that of the GET before.
+	getTime, confirmedGetTime time.Duration
 	// closedAt is when a GET last found the mailbox closed after one that found it open.
 	closedAt time.Time
 }
@@ -90,7 +93,11 @@ func getMaxSlotCount(isGrouped bool) uint64 {
 func NewService(store *storeio.Client, names storeio.Names, receiveRequests func(context.Context, []*head.Request)) *Service {
 	statuses, _ := lru.New[string, status](maxStatusCount) // New fails only for a size below 1.
 	openings, _ := lru.New[string, time.Time](maxStatusCount)
-	return &Service{Services: store.Services, store: store, names: names, statuses: statuses, openings: openings, receiveRequests: receiveRequests, readers: map[Address]*reader{}}
+	lastCalls, _ := lru.New[string, answeredCall](maxStatusCount)
+	return &Service{
+		Services: store.Services, store: store, names: names, statuses: statuses, openings: openings, lastCalls: lastCalls,
+		receiveRequests: receiveRequests, readers: map[Address]*reader{},
+	}
 }
 
 // getPrefix returns a prefix among the outboxes, because an erasure overwrites every object there.
@@ -107,10 +114,17 @@ func (s *Service) getReplyObjectName(start string, group uint64) string {
 	return fmt.Sprintf("%sgroup-%d/replies", s.getPrefix(start), group)
 }
 
-// IsKnownOpen reports whether a recent GET has found the mailbox of the head at start open.
+// IsKnownOpen reports whether a recent GET has found the mailbox of the head at start open. That outlasts a
+// transaction, whose Commit would otherwise download the head after a slow Prewrite. A call checks an older status again.
 func (s *Service) IsKnownOpen(start string) bool {
 	known, _ := s.statuses.Get(start)
-	return known.slotCount > 0 && time.Since(known.readAt) < s.store.GetDelay(policy.MailboxTimeout)
+	return known.slotCount > 0 && time.Since(known.readAt) < s.store.GetDelay(3*policy.MailboxTimeout)
+}
+
+// RequestsSearches reports whether the owner of the head at start asks callers to search for their inserted keys before a Commit.
+func (s *Service) RequestsSearches(start string) bool {
+	known, _ := s.statuses.Get(start)
+	return known.requestsSearches
 }
 
 // LoadView returns what Owner.EncodeView has returned for the head at start, from a GET that is at most maxAge old, or ErrClosed.
@@ -119,7 +133,7 @@ func (s *Service) LoadView(ctx context.Context, start string, maxAge policy.Dela
 	if known.slotCount == 0 {
 		maxAge = policy.SlotPollInterval
 	}
-	if !found || time.Since(known.readAt) >= s.store.GetDelay(maxAge) {
+	if !found || time.Since(known.readAt) >= s.getUsualDelay(maxAge) {
 		var err error
 		known, err = s.statusReads.ShareCall(ctx, start, func() (status, error) {
 			_, err := s.readReplyObject(ctx, start, 0)
@@ -138,7 +152,7 @@ func (s *Service) LoadView(ctx context.Context, start string, maxAge policy.Dela
 
 // readReplyObject sends a GET, and caches the status of group 0.
 func (s *Service) readReplyObject(ctx context.Context, start string, group uint64) (replyObject, error) {
-	requestedAt := s.store.GetConvergentMicros()
+	requestedAt, sentAt := s.store.GetConvergentMicros(), time.Now()
 	object, err := s.store.GetObject(ctx, s.getReplyObjectName(start, group), objectstore.NoETag)
 	if err != nil && !errors.Is(err, objectstore.ErrNotFound) {
 		return replyObject{}, err
@@ -148,10 +162,11 @@ func (s *Service) readReplyObject(ctx context.Context, start string, group uint6
 		return decoded, nil
 	}
 	previous, _ := s.statuses.Get(start)
-	current := status{readAt: time.Now(), closedAt: previous.closedAt}
+	current := status{readAt: time.Now(), closedAt: previous.closedAt, getTime: time.Since(sentAt)}
+	current.confirmedGetTime = min(current.getTime, previous.getTime)
 	if s.isWithin(policy.MailboxTimeout, decoded.writtenAt, requestedAt) || s.isWithin(policy.MailboxTimeout, decoded.writtenAt, s.store.GetConvergentMicros()) {
 		current.slotCount, current.view = min(decoded.slotCount, getMaxSlotCount(decoded.isGrouped)), strings.Clone(decoded.view)
-		current.isGrouped, current.callTime = decoded.isGrouped, decoded.callTime
+		current.isGrouped, current.requestsSearches, current.callTime = decoded.isGrouped, decoded.requestsSearches, decoded.callTime
 	}
 	if current.slotCount == 0 && previous.slotCount > 0 {
 		current.closedAt = current.readAt
@@ -163,6 +178,11 @@ func (s *Service) readReplyObject(ctx context.Context, start string, group uint6
 // getPollInterval returns the pause between two polls of one object. It does not grow on a slow store, whose GETs space the polls already.
 func (s *Service) getPollInterval() time.Duration {
 	return min(s.store.GetDelay(policy.SlotPollInterval), time.Duration(policy.SlotPollInterval))
+}
+
+// getUsualDelay is GetDelay for a caller's timeouts. One slow server would otherwise extend them beyond the deadline of every call.
+func (s *Service) getUsualDelay(delay policy.Delay) time.Duration {
+	return delay.GetDuration(s.store.GetUsualRoundTrip())
 }
 
 // isWithin reports whether two convergent times differ by at most timeout.

@@ -66,6 +66,12 @@ func (c *Client) forwardRequest(ctx context.Context, f *forwardedRequest) (resul
 		if loadErr == nil && view.IsActive() && view.Keys.ContainsKey(f.request.RoutingKey) && view.Head.FindOutcome(f.request).Code == head.CodeDone {
 			result.View, err = view, nil
 		}
+	} else if err == nil && result.Code != head.CodeDone && result.Status.State != head.StatePending {
+		c.host.NoticeReply(result.View, []head.Status{result.Status}) // It is from applyMailboxCommit.
+	} else if err == nil && result.Code == head.CodeWrongRange && c.needsMailbox(f.start) {
+		for _, link := range result.View.Links {
+			c.mailboxes.ExpectOpening(link.Start)
+		}
 	}
 	return result, err
 }
@@ -83,10 +89,11 @@ func (o *Owner) serveRequest(ctx context.Context, d *codec.Decoder, e *codec.Enc
 		return err
 	}
 	o.noticeServedView(view)
-	if isMailboxCall(ctx) && f.request.Kind == head.KindCommit && f.request.AbsenceRevision == 0 {
-		f.request.AbsenceRevision = o.host.SearchAbsenceAtReplicas(ctx, view, f.request)
+	applyRequest := o.applyRequest
+	if isMailboxCall(ctx) && f.request.Kind == head.KindCommit {
+		applyRequest = o.applyMailboxCommit
 	}
-	result, err := o.applyRequest(ctx, view, f)
+	result, err := applyRequest(ctx, view, f)
 	if err != nil {
 		return err
 	}
@@ -173,7 +180,7 @@ func (o *Owner) waitForResult(ctx context.Context, start string, p *delivery.Pen
 // prefetchReply loads the nodes of a reply's extent while its request waits for a PUT. If
 // the cache cannot hold the tree, such searches count as reads, and so can move to replicas.
 func (o *Owner) prefetchReply(ctx context.Context, view *servedView, extent *head.Extent) {
-	if o.sliceMaps.canCallerUseReplicas(ctx, view.Keys.Start) {
+	if o.sliceMaps.canCallerUseReplicas(ctx, view.Keys.Start) || o.leavesNodesToCaller(ctx, &view.Contents, extent) {
 		return
 	}
 	if view.GetTreeSize() >= uint64(o.Settings.CacheSize) {

@@ -60,6 +60,8 @@ type fragmentLimits struct {
 	bounds keyrange.Range
 	// isCacheOnly is for the owner of a head that has replicas. It reads only single keys, and only in cached nodes.
 	isCacheOnly bool
+	// loadsPopularNodes exempts the nodes from isCacheOnly that another read has just lacked.
+	loadsPopularNodes bool
 }
 
 // readFragment returns the beginning of a scan of served, or nil if limits excludes that.
@@ -73,7 +75,11 @@ func (v *viewEncoder) readFragment(ctx context.Context, source tree.Source, serv
 	}
 	options.Keys = options.Keys.IntersectRange(bounds)
 	return tree.ReadFragment(ctx, source, buffer, root, options, func(pointer *tree.Pointer) bool {
-		return limits.isCacheOnly && !v.nodes.HasNode(pointer.ID)
+		if !limits.isCacheOnly || v.nodes.HasNode(pointer.ID) {
+			return false
+		}
+		_, isCachedSource := source.(tree.CachedSource) // That read is repeated if it lacks a node.
+		return !limits.loadsPopularNodes || !isCachedSource && !v.misses.recordMiss(pointer.ID)
 	})
 }
 
@@ -171,7 +177,7 @@ func (t *remoteTree) linkSubtrees(f *tree.Fragment) {
 	for _, layer := range f.Layers {
 		knownCount += len(layer)
 	}
-	f.Pointers[0].Remote = &olderEntries{t, f.Keys, knownCount}
+	f.Pointers[0].Remote = &olderEntries{t, f.Keys, knownCount, f.Pointers[0]}
 }
 
 // olderEntries is the entries of a single key below its knownCount newest ones.
@@ -179,11 +185,16 @@ type olderEntries struct {
 	tree       *remoteTree
 	keys       keyrange.Range
 	knownCount int
+	// stored is the pointer to their node.
+	stored tree.Pointer
 }
 
 func (o *olderEntries) GetCachedFragment() *tree.Fragment { return nil }
 
-func (o *olderEntries) GetFragment(ctx context.Context, _ tree.ScanOptions) (*tree.Fragment, error) {
+func (o *olderEntries) GetFragment(ctx context.Context, options tree.ScanOptions) (*tree.Fragment, error) {
+	if o.knownCount == 0 && options.IsPointRead() && o.tree.client.needsMailbox(o.tree.query.start) {
+		return o.readStoredNodes(ctx)
+	}
 	f, err := o.tree.fetchFragment(ctx, tree.ScanOptions{Keys: o.keys})
 	if err == nil {
 		f.Layers = f.Layers[min(o.knownCount, len(f.Layers)):]

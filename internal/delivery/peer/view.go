@@ -21,6 +21,7 @@ import (
 type viewEncoder struct {
 	*Endpoint
 	sliceMaps *SliceMaps
+	misses    recentMisses
 }
 
 // maxEntryCount bounds the counts that a message asks for.
@@ -72,6 +73,9 @@ func (v *viewEncoder) encodeView(ctx context.Context, e *codec.Encoder, view *de
 }
 
 func (v *viewEncoder) encodeOwnedView(ctx context.Context, e *codec.Encoder, view *servedView, extent *head.Extent) error {
+	if v.leavesNodesToCaller(ctx, &view.Contents, extent) {
+		return v.encodePartialView(ctx, e, view, extent, fragmentLimits{isCacheOnly: true, loadsPopularNodes: true})
+	}
 	hasReplicas := extent.Count > 0 && v.sliceMaps.canCallerUseReplicas(ctx, view.Keys.Start)
 	return v.encodePartialView(ctx, e, view, extent, fragmentLimits{isCacheOnly: hasReplicas})
 }

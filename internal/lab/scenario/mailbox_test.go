@@ -35,25 +35,31 @@ func runCutScenario(t *testing.T, script func(f *cutFleet), options ...ledger.Op
 		c.operator.commitValues("a/flushed=1", "b/taken=1")
 		c.flushHead("a")
 		c.flushHead("b")
-		f := &cutFleet{fleet: c.openFleet(4)}
-		f.owner, f.caller = f.selectRoles("a", "b")
-		stopFirst := c.startClosedLoops([]*member{f.owner}, 2, incrementValues("a"))
-		stopSecond := c.startClosedLoops([]*member{f.findOwner(f.caller, "b")}, 2, incrementValues("b"))
-		f.stopLoops = func() {
-			stopFirst()
-			stopSecond()
-		}
-		f.caller.commitValues("a/warm=1", "b/warm=1")
-		time.Sleep(time.Second)
-		f.setCut(true)
-		for slices.ContainsFunc(f.members, func(m *member) bool { return !m.getMesh().IsIsolated() }) {
-			time.Sleep(scenario.RoundTrip)
-		}
-		time.Sleep(time.Second)
-		f.caller.ClearRequests()
+		f := c.openCutFleet()
 		script(f)
 		f.stopLoops()
 	}, append(options, withCombining, withFixedLayout)...)
+}
+
+// openCutFleet returns once the mailboxes are open.
+func (c *cluster) openCutFleet() *cutFleet {
+	f := &cutFleet{fleet: c.openFleet(4)}
+	f.owner, f.caller = f.selectRoles("a", "b")
+	stopFirst := c.startClosedLoops([]*member{f.owner}, 2, incrementValues("a"))
+	stopSecond := c.startClosedLoops([]*member{f.findOwner(f.caller, "b")}, 2, incrementValues("b"))
+	f.stopLoops = func() {
+		stopFirst()
+		stopSecond()
+	}
+	f.caller.commitValues("a/warm=1", "b/warm=1")
+	time.Sleep(time.Second)
+	f.setCut(true)
+	for slices.ContainsFunc(f.members, func(m *member) bool { return !m.getMesh().IsIsolated() }) {
+		time.Sleep(scenario.RoundTrip)
+	}
+	time.Sleep(time.Second)
+	f.caller.ClearRequests()
+	return f
 }
 
 func (f *cutFleet) setCut(isCut bool) {
