@@ -83,7 +83,8 @@ func (t *peerTable) recordTimeoutLocked() (isFirst bool) {
 // while, as each further cut would delay its calls by the time that it takes to notice it.
 func (t *peerTable) endIsolationLocked() {
 	i, now := &t.isolation, time.Now()
-	if i.lostCount >= policy.ProbedPeerCount && now.Sub(i.repliedAt) >= minOutageTime && !t.IsIsolated() {
+	// The timeouts before the first reply show the lost members of an earlier fleet, not an outage.
+	if i.lostCount >= policy.ProbedPeerCount && !i.repliedAt.IsZero() && now.Sub(i.repliedAt) >= minOutageTime && !t.IsIsolated() {
 		i.period.Store(&isolatedPeriod{startsAt: i.firstLostAt})
 	}
 	i.lostCount, i.repliedAt = 0, now
