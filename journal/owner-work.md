@@ -51,6 +51,21 @@ At 300 commits per second, with the first prefetch alone and 60 s of warm-up:
 **Cost.** Quicker flushes are more frequent, and each rewrites the top nodes: 10 to 16% more bytes of nodes. For an owner that is short of CPU the second row is a loss at p99.
 The model serves all work in order on one core, so that a flush stops the commits, and a real owner has two processors. Large heads now spend the budget for copies that they had left unused.
 
+### Real processes
+
+`ledger bench fleet --peers --api table --scale 0.05 --load-factor 1.9 --read-factor 0.3 --records 16000000 --set CacheSize=24000000 --set MergeDelay=0s --set TargetDemand=2000 --warm-up 30s --duration 20s`
+on 32 cores, in three alternating runs without a violation:
+
+| Figure | `e0b10fcc` | `46f54349` |
+| --- | --- | --- |
+| `publish` p50 / p99 | 149 / 247; 154 / 244; 153 / 256 | 123 / 203; 130 / 202; **157 / 647** |
+| Seconds for which the cores waited for the host | 18; 32; 39 | 0; 168; **721** |
+| The org head: KB, and ms per PUT | 430, 52; 411, 52; 412, 53 | 264, 37; 253, 39; 284, 45 |
+| Its owner, % of a core | 34; 35; 36 | 40; 52; 51 |
+| $ per million commits | 1.50; 1.51; 1.48 | 2.14; 2.08; 1.79 |
+
+The host withheld about a fifth of the CPU time from the last run, and no run of the earlier code met that. On a quiet host, the owner needs about a sixth more CPU time.
+
 ## The count of heads
 
 The defaults stay: pieces of 300 writes per second, and one PUT per 3.6 writes.
