@@ -60,6 +60,8 @@ type collectionOptions struct {
 	placement     catalog.GroupPlacement
 	schemaVersion uint64
 	schemaChanges []recordvalue.Change
+	// pathlessVersion is recordvalue.Schema.PathlessVersion.
+	pathlessVersion uint64
 }
 
 func newCollection[K, V any](kindTag, name string, values Codec[V], options []Option) *collection[K, V] {

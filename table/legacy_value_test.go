@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
+	"io"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -169,6 +170,22 @@ func TestValueInExportWithHistoryByVersion04IsNoEnvelope(t *testing.T) {
 	expectation := knownbug.ExpectFailure(t, "value-looks-like-envelope")
 	db := copyLegacyDatabase(t, openWithLegacyValue(t, 2), true, removeSideFields)
 	if text := requireResult(legacyTexts.LoadRecord(t.Context(), db, "key"))(t).Value; text != legacyText {
+		expectation.Errorf("text=%s, expected %s", text, legacyText)
+	}
+}
+
+// They also write the same first line in an increment, so only the timestamp of the full export is known to precede format 3.
+func TestValueInIncrementByVersion04IsNoEnvelope(t *testing.T) {
+	expectation, ctx, db := knownbug.ExpectFailure(t, "value-looks-like-envelope"), t.Context(), openWithLegacyValue(t, 2)
+	var full, increment strings.Builder
+	since := requireResult(admin.ExportRecords(ctx, db, &full, admin.ExportOptions{}))(t).Timestamp
+	requireResult(commitWrites(t, db, func(tx *ledger.Tx) {
+		engine.UnwrapHandle(tx).GetTransaction().AddWrite(head.Write{Operation: head.OperationPut, Key: legacyTexts.GetInternalKey("key"), Value: legacyText})
+	}))(t)
+	requireResult(admin.ExportRecords(ctx, db, &increment, admin.ExportOptions{Since: since}))(t)
+	store, options := memstore.NewStore(), admin.ImportOptions{JobID: "import", Increments: []io.ReadSeeker{strings.NewReader(removeSideFields(increment.String()))}}
+	requireResult(admin.ImportRecords(ctx, store, strings.NewReader(removeSideFields(full.String())), options))(t)
+	if text := requireResult(legacyTexts.LoadRecord(ctx, openCopy(t, store), "key"))(t).Value; text != legacyText {
 		expectation.Errorf("text=%s, expected %s", text, legacyText)
 	}
 }

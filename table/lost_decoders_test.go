@@ -96,3 +96,13 @@ func TestLaterReleaseRecordsDecoderOfPlainField(t *testing.T) {
 	requireSuccess(t, putValue(t, db, older, plainContact{"ada@acme.test"}))
 	requireError(t, replaceUntypedRecord(t, db, "contacts", "second", `{"Address":"ADA@acme.test"}`), table.ErrSchemaMismatch)
 }
+
+// No inference recognizes this decoder, so only BuildIndex can cause the refusal.
+func TestBuildRecordsLostDecoder(t *testing.T) {
+	db, contacts := ledgertest.OpenDatabase(t), table.NewTable[string, contact]("tasks")
+	byAddress := table.DeclareUniqueIndex[string](contacts, "address", table.OnField("Address"))
+	requireSuccess(t, putValue(t, db, contacts, contact{"ada@acme.test"}))
+	removeDecoders(t, db)
+	requireSuccess(t, byAddress.BuildIndex(t.Context(), db, table.BuildOptions{}))
+	requireError(t, replaceUntypedRecord(t, db, "tasks", "second", `{"Address":"ADA@acme.test"}`), table.ErrSchemaMismatch)
+}

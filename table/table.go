@@ -42,6 +42,7 @@ func NewTableWithCodec[K, V any](name string, codec Codec[V], options ...Option)
 	if mayHaveUnknownFields(reflect.TypeFor[V]()) || records.options.schemaVersion != 0 {
 		t.declaration.Values = newValueSchema(codec)
 		t.declaration.Values.Version, t.declaration.Values.Changes = records.options.schemaVersion, records.options.schemaChanges
+		t.declaration.Values.PathlessVersion = records.options.pathlessVersion
 	}
 	return t
 }

@@ -63,3 +63,18 @@ func TestMemberThatUntypedPutAltersInFormerNotationStaysWritable(t *testing.T) {
 		bug.Errorf("PutRecord: %v, expected a commit", err)
 	}
 }
+
+// Version 1 adds a bit to the mask. It names no member, because the notation of the other bits is unchanged.
+func TestUntypedPutGetsVersionThatNamesNoMember(t *testing.T) {
+	const stored = `{"Mask":9}`
+	type grant struct{ Mask permissionMask }
+	db, older := ledgertest.OpenDatabase(t), table.NewTable[string, grant]("accounts")
+	requireSuccess(t, putValue(t, db, older, grant{1}))
+	newer := table.NewTable[string, struct{ Mask int }]("accounts", table.WithSchemaVersion(1), table.WithSchemaVersion(2, "Owner"))
+	requireSuccess(t, insertZeroValue(t, db, newer, "other"))
+	requireSuccess(t, replaceUntypedRecord(t, db, "accounts", "key", stored))
+	requireError(t, putValue(t, db, older, grant{3}), table.ErrSchemaMismatch)
+	if text := requireResult(accountTexts.LoadRecord(t.Context(), db, "key"))(t).Value; text != stored {
+		t.Errorf("text=%s, expected %s", text, stored)
+	}
+}

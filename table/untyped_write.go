@@ -35,7 +35,7 @@ func (c *UntypedCollection) InsertRecord(tx *ledger.Tx, key tuple.Tuple, value [
 }
 
 // ReplaceRecord is InsertRecord that replaces the whole value of an existing record. It reads that record,
-// and keeps its schema version unless value alters a member that a later version names.
+// and keeps its schema version unless value alters a member that a later version names. A version without paths names all.
 func (c *UntypedCollection) ReplaceRecord(tx *ledger.Tx, key tuple.Tuple, value []byte) error {
 	return c.addRecordWrite(tx, head.OperationPut, key, value)
 }

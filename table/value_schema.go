@@ -30,6 +30,9 @@ func WithSchemaVersion(version uint64, changedPaths ...string) Option {
 	}
 	return func(o *collectionOptions) {
 		o.schemaVersion, o.schemaChanges = max(o.schemaVersion, version), append(o.schemaChanges, changes...)
+		if len(changes) == 0 {
+			o.pathlessVersion = max(o.pathlessVersion, version)
+		}
 	}
 }
 

@@ -136,6 +136,7 @@ func (c *Catalog) WriteNextVersion(transaction *txn.Transaction) error {
 	if len(value) > ledger.MaxValueSize { // Version 0.5 has left no room for a drop.
 		value = strings.NewReplacer(`,"ready_timestamp":0`, "", `,"indexes":null`, "").Replace(value)
 	}
+	c.storedSize = len(value)
 	transaction.AddWrite(head.Write{Operation: head.OperationPut, Key: Key, Value: value})
 	return err
 }

@@ -49,6 +49,8 @@ type Catalog struct {
 	HasFormat4 bool `json:"-"`
 	// sizeLimit, if set, is the most bytes with which an edit may store the next version.
 	sizeLimit int
+	// storedSize is the size of the encoded value.
+	storedSize int
 	// This version was first seen at loadedAt, which is LoadedSequence in the instance's order of events.
 	loadedAt       time.Time
 	LoadedSequence uint64 `json:"-"`
@@ -195,7 +197,7 @@ func ReadCatalog(ctx context.Context, source engine.Source) (*Catalog, error) {
 }
 
 func DecodeCatalog(entry tree.Entry) (*Catalog, error) {
-	c := &Catalog{Format: Format, Tables: map[string]*StoredTable{}, Timestamp: entry.Timestamp}
+	c := &Catalog{Format: Format, Tables: map[string]*StoredTable{}, Timestamp: entry.Timestamp, storedSize: len(entry.Value)}
 	if entry.IsTombstone() {
 		return c, nil
 	}

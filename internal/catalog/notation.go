@@ -17,7 +17,8 @@ func RecordNotation(ctx context.Context, e *engine.Engine, d *TableDeclaration, 
 	cache := GetCatalogCache(e)
 	isRecorded := func(c *Catalog) bool {
 		table, err := c.GetTable(d) // After a drop, the fence refuses the write.
-		return err != nil || table.SchemaVersion >= schemaVersion && table.SchemaChanges.HasVersionOf(d.Values) && !slices.ContainsFunc(d.GetIndexes(), table.lacksDecoders) &&
+		return err != nil || table.SchemaVersion >= schemaVersion && (c.isFull() || table.SchemaChanges.HasVersionOf(d.Values)) &&
+			!slices.ContainsFunc(d.GetIndexes(), func(index *IndexDeclaration) bool { return c.needsDecoders(table, index) }) &&
 			!slices.ContainsFunc(d.Float64Positions, func(position int) bool { return !slices.Contains(table.Float64Positions, position) })
 	}
 	if isRecorded(cache.Newest.Load()) {
@@ -36,10 +37,12 @@ func RecordNotation(ctx context.Context, e *engine.Engine, d *TableDeclaration, 
 		}
 		table := c.Tables[d.Name]
 		table.SchemaVersion = max(table.SchemaVersion, schemaVersion)
-		table.SchemaChanges.AddChanges(d.Values)
+		if !c.isFull() {
+			table.SchemaChanges.AddChanges(d.Values)
+		}
 		table.Float64Positions = slices.Compact(slices.Sorted(slices.Values(slices.Concat(table.Float64Positions, d.Float64Positions))))
 		for _, index := range d.GetIndexes() {
-			if table.lacksDecoders(index) {
+			if c.needsDecoders(table, index) {
 				stored := table.FindIndex(index.Name)
 				stored.Decoders = indexfield.MergeDecoders(stored.Decoders, index.Fields.GetDecoders())
 			}
@@ -49,12 +52,17 @@ func RecordNotation(ctx context.Context, e *engine.Engine, d *TableDeclaration, 
 	return engine.HideUnknownOutcome(err) // The caller has not sent its own writes.
 }
 
-func (t *StoredTable) lacksDecoders(d *IndexDeclaration) bool {
-	if d.Fields.GetDecoders() == nil {
+// isFull reports whether c has no room for what only lets an untyped write accept more: StoredTable.SchemaChanges, and decoders that are all plain.
+func (c *Catalog) isFull() bool { return c.storedSize > maxGrownSize }
+
+// needsDecoders reports whether c is to record the decoders of d, which is an index of table.
+func (c *Catalog) needsDecoders(table *StoredTable, d *IndexDeclaration) bool {
+	decoders := d.Fields.GetDecoders()
+	if decoders == nil || c.isFull() && !slices.ContainsFunc(decoders, func(decoder indexfield.Decoder) bool { return decoder != indexfield.DecoderPlain }) {
 		return false
 	}
-	stored := t.FindIndex(d.Name)
-	return stored != nil && indexfield.LacksDecoders(stored.Decoders, d.Fields.GetDecoders()) && d.matchesDefinition(stored.Definition)
+	stored := table.FindIndex(d.Name)
+	return stored != nil && indexfield.LacksDecoders(stored.Decoders, decoders) && d.matchesDefinition(stored.Definition)
 }
 
 // EncodeAsFormat3 returns the JSON of c without the parts that version 0.5 does not write.

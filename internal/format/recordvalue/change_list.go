@@ -24,7 +24,11 @@ func (l *ChangeList) AddChanges(s *Schema) {
 		return
 	}
 	l.Version = s.Version
-	for _, change := range s.Changes {
+	changes := s.Changes
+	if s.PathlessVersion != 0 { // Its only effect is to protect every member from earlier releases, so it gets the path of the whole value.
+		changes = append(slices.Clip(changes), Change{Version: s.PathlessVersion})
+	}
+	for _, change := range changes {
 		for _, path := range expandPath(s.Type, change.Path) {
 			if !slices.ContainsFunc(l.Changes, func(other Change) bool { return other.Version == change.Version && slices.Equal(other.Path, path) }) {
 				l.Changes = append(l.Changes, Change{change.Version, path})

@@ -15,6 +15,8 @@ type Schema struct {
 	Type    jsontype.Type
 	Version uint64
 	Changes []Change
+	// PathlessVersion is the highest version that was declared without a path, or 0.
+	PathlessVersion uint64
 	// ReencodeValue returns the round trip of a value through the program's codec.
 	// It and HasEqualValue receive only a value that is stored, or that the put is about to store.
 	ReencodeValue func(value string) (string, error)
