@@ -34,7 +34,21 @@ go test ./internal/lab/bench -run 'TestVirtual$' -v -args -workload=fleet -peers
 | Before | 2.9 s | 1382, 2683, 2243, 1254, 637, 499, 335, 324, 379, 346 |
 | Before | 5.0 s | 3748, 4342, 4178, 3092, 2017, 1275, 809, 387, 358, 300 |
 | All four fixes | Under 1 s | 1091, 1331, 1275, 748, 440, 351, 338, 340, 300, 285 |
-| All four fixes. One head had both org heads' load, and a p99 of 850 before the cut | Under 1 s | 1229, 778, 845, 753, 520, 532, 886, 671, 563, 612 |
+| All four fixes. The slug head had merged with an org head, and the p99 was 850 before the cut | Under 1 s | 1229, 778, 845, 753, 520, 532, 886, 671, 563, 612 |
+
+That `TargetDemand` lets the slug head merge, so the next runs use the default and `-slug-partitions=2`. Each row lists all its runs.
+
+| Fixes | Highest p99 of a second at connected members, ms | p99 in the sixth second | Unknown outcomes among 4,200 to 5,500 publishes |
+| --- | --- | --- | --- |
+| None | 4116, 3400 | 648, 530 | 2, 2 |
+| Only the yielding owner. In the second run, one spare had all four heads | 2642, over 5000 | 617, 978 | 32, 53 |
+| Only the spares | 3011, 3236, 1495 | 584, 527, 527 | 0, 0, 2 |
+| Spares and the yielding owner | 1475, 1966, 1495 | 369, 333, 305 | 0, 4, 19 |
+| All | 1198, 978 | 296, 316 | 0, 0 |
+| All, with `-cores=0.6` | 1219, 1782 | 308, 389 | 2, 0 |
+| All but the yielding owner, with `-cores=0.6` | 1413, 1285 | 681, 591 | 17, 0 |
+
+Yielding has a clear gain only while the assignment is late. It then moves the delay from the connected members to the isolated ones.
 
 Without load, 600 members move the heads of such a zone after 415 and 435 ms, against 2,840 and 2,955
 (`go test ./internal/delivery/peer/mesh -v -run ZoneWithCoordinator -args -mesh.members 600`).
@@ -43,6 +57,13 @@ Without load, 600 members move the heads of such a zone after 415 and 435 ms, ag
 
 - A spare could ask an isolated owner that has never lost a race to yield, by a mark in its postings. That takes three lost races, a posting and a stall, about 2 s in all. The assignment now arrives sooner.
 - An owner could stop writing for a second when it becomes isolated. If all peer traffic is cut, that adds a second of backlog to owners that are short of CPU.
+
+## What remains
+
+- The traced unknown outcomes were Commits in a mailbox whose owner changed. The former owner ended their handlers without a reply, and no second posting arrived for 3 to 4 s.
+- The coordinator often moves a head from its spare to a quieter member within a second, so that it starts with cold caches twice.
+- A new owner still waits for the claim of a flush that the former one has not finished.
+- None of this has run on real machines.
 
 ## Cost
 
