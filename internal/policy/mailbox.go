@@ -41,6 +41,16 @@ func GetSlotCount(writeRate float64, roundTrip time.Duration) uint64 {
 	return min(1+uint64(writeRate/ScaleRate(2.5, roundTrip)), MaxGroupedSlotCount)
 }
 
+// GetInitialPostRate returns the calls per second that the mailbox of a head with requestRate expects when it opens.
+// An owner that is not isolated may have a single caller there, so it adds most slots only once calls arrive.
+func GetInitialPostRate(requestRate float64, isIsolated bool) float64 {
+	const maxConnectedRate = 80
+	if isIsolated {
+		return 2 * requestRate // That omits Resolves.
+	}
+	return min(requestRate/2, maxConnectedRate)
+}
+
 // GetCallPollInterval returns the pause between an owner's reads of each of slotCount slots of an open mailbox, which is at least
 // minInterval. That makes at most about 500 GETs per second, or a sixth of a core. The longest pause stays well below SlotMemory.
 func GetCallPollInterval(slotCount uint64, minInterval time.Duration) time.Duration {

@@ -1,0 +1,14 @@
+package policy
+
+import "testing"
+
+// One call of a member that has just resumed opens the mailbox of a connected owner, which then polls each slot for 4 s.
+func TestOnlyIsolatedOwnerOpensBusiestMailboxWithAllSlots(t *testing.T) {
+	const requestRate, maxConnectedCount = 1200, 3 * SlotGroupSize
+	if count := GetSlotCount(GetInitialPostRate(requestRate, false), ReferenceRoundTrip); count > maxConnectedCount {
+		t.Errorf("isIsolated=false: slotCount=%d, expected at most %d", count, maxConnectedCount)
+	}
+	if count := GetSlotCount(GetInitialPostRate(requestRate, true), ReferenceRoundTrip); count != MaxGroupedSlotCount {
+		t.Errorf("isIsolated=true: slotCount=%d, expected %d", count, MaxGroupedSlotCount)
+	}
+}
