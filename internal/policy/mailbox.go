@@ -52,9 +52,9 @@ func GetInitialPostRate(requestRate float64, isIsolated bool) float64 {
 }
 
 // GetCallPollInterval returns the pause between an owner's reads of each of slotCount slots of an open mailbox, which is at least
-// minInterval. That makes at most about 500 GETs per second, or a sixth of a core. The longest pause stays well below SlotMemory.
+// minInterval. That makes at most about 700 GETs per second, or a fifth of a core. The longest pause stays well below SlotMemory.
 func GetCallPollInterval(slotCount uint64, minInterval time.Duration) time.Duration {
-	const timePerSlot = 1600 * time.Microsecond
+	const timePerSlot = 1250 * time.Microsecond
 	return max(time.Duration(min(slotCount, MaxGroupedSlotCount))*timePerSlot, minInterval)
 }
 

@@ -228,7 +228,7 @@ var saturatingLoad = mailboxLoad{owner: delayedOwner{}, isGrouped: true, callsPe
 
 // The queue of the link delays the published call time too. Without the callers' own measurement, over 2,000 of the 2,400 calls time out.
 func TestMailboxOnSaturatedStorageNodeRefusesMostCallsThatWouldTimeOut(t *testing.T) {
-	const maxFailedCount = 1000
+	const maxFailedCount = 1200
 	if result := saturatingLoad.runLoad(t); len(result.latencies)-result.answeredCount > maxFailedCount {
 		t.Errorf("failedCount=%d, expected at most %d", len(result.latencies)-result.answeredCount, maxFailedCount)
 	}
@@ -236,7 +236,7 @@ func TestMailboxOnSaturatedStorageNodeRefusesMostCallsThatWouldTimeOut(t *testin
 
 func TestOwnerOfBusiestMailboxSendsFewPolls(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		const seconds, maxGetRate = 2, 800
+		const seconds, maxGetRate = 2, 1000
 		store := newFixedLatencyStore(t)
 		owner := newTestService(t, store)
 		owner.Tasks.StartGoroutine(func(ctx context.Context) {
