@@ -38,7 +38,7 @@ go test ./internal/lab/bench -run 'TestVirtual$' -v -args -workload=fleet -peers
 
 That `TargetDemand` lets the slug head merge, so the next runs use the default and `-slug-partitions=2`. Each row lists all its runs.
 
-| Fixes | Highest p99 of a second at connected members, ms | p99 in the sixth second | Unknown outcomes among 4,200 to 5,500 publishes |
+| Fixes | Highest p99 of a second at connected members, ms | p99 in the sixth second | Unknown outcomes among 4,200 to 6,100 publishes |
 | --- | --- | --- | --- |
 | None | 4116, 3400 | 648, 530 | 2, 2 |
 | Only the yielding owner. In the second run, one spare had all four heads | 2642, over 5000 | 617, 978 | 32, 53 |
@@ -47,6 +47,7 @@ That `TargetDemand` lets the slug head merge, so the next runs use the default a
 | All | 1198, 978 | 296, 316 | 0, 0 |
 | All, with `-cores=0.6` | 1219, 1782 | 308, 389 | 2, 0 |
 | All but the yielding owner, with `-cores=0.6` | 1413, 1285 | 681, 591 | 17, 0 |
+| All, with later changes to the mailbox and `-records=16000000` | 1055, 1060, 1050 | 438, 366, 476. The second run had 545 and 504 after that | 2, 0, 1 |
 
 Yielding has a clear gain only while the assignment is late. It then moves the delay from the connected members to the isolated ones.
 
