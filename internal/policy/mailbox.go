@@ -51,11 +51,12 @@ func GetInitialPostRate(requestRate float64, isIsolated bool) float64 {
 	return min(requestRate/2, maxConnectedRate)
 }
 
-// GetCallPollInterval returns the pause between an owner's reads of each of slotCount slots of an open mailbox, which is at least
-// minInterval. That makes at most about 700 GETs per second, or a fifth of a core. The longest pause stays well below SlotMemory.
-func GetCallPollInterval(slotCount uint64, minInterval time.Duration) time.Duration {
-	const timePerSlot = 1250 * time.Microsecond
-	return max(time.Duration(min(slotCount, MaxGroupedSlotCount))*timePerSlot, minInterval)
+// GetCallPollInterval returns the pause between the reads of each of slotCount slots of an open mailbox, which is at least minInterval. An owner
+// sends up to 1,000 per second, which take a third of a core, and half as many once its goroutines have a lag. The pause stays well below SlotMemory.
+func GetCallPollInterval(slotCount uint64, minInterval, lag time.Duration) time.Duration {
+	const timePerSlot, maxLag = 800 * time.Microsecond, 16 * time.Millisecond
+	perSlot := timePerSlot + timePerSlot*min(lag, maxLag)/maxLag
+	return max(time.Duration(min(slotCount, MaxGroupedSlotCount))*perSlot, minInterval)
 }
 
 // GetReplyPollInterval returns the pause between the polls for a call of age. It grows from minInterval, so that a late owner adds few GETs.

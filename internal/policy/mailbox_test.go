@@ -1,6 +1,9 @@
 package policy
 
-import "testing"
+import (
+	"testing"
+	"time"
+)
 
 // One call of a member that has just resumed opens the mailbox of a connected owner, which then polls each slot for 4 s.
 func TestOnlyIsolatedOwnerOpensBusiestMailboxWithAllSlots(t *testing.T) {
@@ -10,5 +13,12 @@ func TestOnlyIsolatedOwnerOpensBusiestMailboxWithAllSlots(t *testing.T) {
 	}
 	if count := GetSlotCount(GetInitialPostRate(requestRate, true), ReferenceRoundTrip); count != MaxGroupedSlotCount {
 		t.Errorf("isIsolated=true: slotCount=%d, expected %d", count, MaxGroupedSlotCount)
+	}
+}
+
+func TestLaggingOwnerHalvesItsPollsAndMissesNoCall(t *testing.T) {
+	idle, lagging := GetCallPollInterval(MaxGroupedSlotCount, 0, 0), GetCallPollInterval(MaxGroupedSlotCount, 0, time.Hour)
+	if lagging != 2*idle || lagging > time.Duration(SlotMemory/2) {
+		t.Errorf("lagging=%v, expected twice idle=%v and at most half of SlotMemory", lagging, idle)
 	}
 }

@@ -236,7 +236,7 @@ func TestMailboxOnSaturatedStorageNodeRefusesMostCallsThatWouldTimeOut(t *testin
 
 func TestOwnerOfBusiestMailboxSendsFewPolls(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		const seconds, maxGetRate = 2, 1000
+		const seconds, maxGetRate = 2, 1400
 		store := newFixedLatencyStore(t)
 		owner := newTestService(t, store)
 		owner.Tasks.StartGoroutine(func(ctx context.Context) {

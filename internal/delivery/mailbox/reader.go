@@ -163,7 +163,7 @@ func (r *reader) pollSlot(ctx context.Context, index uint64) {
 			case r.server != nil && known.hasDroppedCall: // Its caller saw the mailbox of the former owner, and is waiting for a reply.
 				known = slotContent{}
 			case r.server != nil:
-				pause = policy.GetCallPollInterval(r.polledCount, r.getPollInterval())
+				pause = policy.GetCallPollInterval(r.polledCount, r.getPollInterval(), r.Overload.GetLag())
 				pause = pause*3/4 + r.Settings.AddJitter(pause/4) // The longest pause delays the slowest calls.
 			case time.Since(r.receivedAt) < r.store.GetDelay(policy.SlotMemory):
 				pause = r.store.GetDelay(policy.GetSlotPollInterval(r.polledCount)) - time.Since(startedAt)

@@ -181,7 +181,7 @@ func (s *sender) selectSlot(known status) uint64 {
 }
 
 func (s *sender) recordPostings(batch []*call, indexes []int, group, slotCount uint64) {
-	pollTime := (s.getPollInterval() + policy.GetCallPollInterval(slotCount, s.getPollInterval())) / 2
+	pollTime := (s.getPollInterval() + policy.GetCallPollInterval(slotCount, s.getPollInterval(), 0)) / 2
 	s.lostRaceCount = 0
 	s.Telemetry.AddCount(telemetry.OwnerMailboxCall, len(indexes))
 	for _, index := range indexes {
