@@ -161,17 +161,32 @@ func (s *Submission) findNextHead(ctx context.Context, last *View) (*View, error
 	if s.mayApply && s.request.Kind == head.KindCommit {
 		ctx = overload.WithPriority(ctx, overload.PriorityInDoubt)
 	}
-	var view *View
-	var err error
-	if freshness := m.GetWriteBaseFreshness(policy.MaxWriteBaseAge, s.extent != nil); s.extent != nil && m.Peers != nil && m.Peers.Mesh.IsIsolated() {
-		view, err = m.Planner.LocateHead(ctx, position.Key, freshness) // That takes one GET, and a call through a mailbox takes six requests.
-	} else {
-		view, err = m.loadPosition(ctx, position, demand{freshness, s.extent})
+	if view := s.locateLinkedHead(ctx, last); view != nil {
+		return view, nil
 	}
+	view, err := m.loadPosition(ctx, position, demand{m.GetWriteBaseFreshness(policy.MaxWriteBaseAge, s.extent != nil), s.extent})
 	if err != nil || view.IsActive() && view.TreeVersion >= last.TreeVersion && view.Keys.Start != last.Keys.Start {
 		return view, err
 	}
 	return m.loadPosition(ctx, position, demand{m.RequireFresh(), s.extent})
+}
+
+// locateLinkedHead returns the view in the mailbox of the head that last names for the routing key, or nil. That takes an isolated
+// member one GET. The directory lacks the heads of a recent split, so its route would take a call to each mailbox on the way.
+func (s *Submission) locateLinkedHead(ctx context.Context, last *View) *View {
+	peers, key, start := s.manager.Peers, s.request.RoutingKey, last.Keys.End
+	if s.extent == nil || peers == nil || !peers.Mesh.IsIsolated() || !last.IsActive() || start == "" || key < start {
+		return nil
+	}
+	for _, link := range last.Links {
+		if link.Start <= key {
+			start = max(start, link.Start)
+		}
+	}
+	if view, err := peers.LocateHead(ctx, start, s.extent); err == nil && view.IsActive() && view.Keys.ContainsKey(key) {
+		return view
+	}
+	return nil
 }
 
 // MayApply reports whether a request without a final outcome may have been
