@@ -52,6 +52,6 @@ A strong read at a replica waits for a late owner once the replica has used its 
 
 ## What remains
 
-- Unknown outcomes were 0.1% to 1% in those runs, and 2.4% in one run on later code, which fails the limit of 1%. That difference is unexplained, and the target is 0.1%. They arise in the 2 s with two owners, and while a head is full because its flushes are behind.
+- Unknown outcomes were 0.1% to 1% in those runs, and 2.4% in one run on later code, which fails the limit of 1%. [A later entry](bug-mailbox-commits-stay-in-doubt.md) has their causes.
 - A new owner waits for the former one's claim on the flush to expire, which takes 2 s or more.
 - On real machines, the replicas that had moved read 26,000 nodes per second throughout the cut. The model has only a constant load in place of that.

@@ -89,6 +89,8 @@ Nothing changes while peers are reachable, or in a mailbox of up to 16 slots.
 
 ## Not done
 
+[A later entry](mailbox-owner-load.md) bounds the polls, and [another](bug-mailbox-commits-stay-in-doubt.md) adds the callers' own GETs to the admission.
+
 - On a store that queues for seconds and refuses nothing, the published time arrives too late. `TestMailboxOnSaturatedStorageNodeRefusesCallsBeforeTheyAreSent` is the expected failure.
 - A slower store gets more slots, and so more polls: a third of the GETs in the last row. A longer pause between them would bound that.
 - The Resolves are a third of the calls. The owner of the Commit could send them in batches, one for each pair of heads.
