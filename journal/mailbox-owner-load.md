@@ -46,9 +46,10 @@ go test ./internal/lab/bench -run 'TestVirtual$' -v -timeout 30m -args -workload
 | Before | 89.1% | 79.5% | 0.08% | 52%; 1,200; 195; 510 ms |
 | A fixed pause, and [the other fixes](bug-mailbox-commits-stay-in-doubt.md) | 97.0% | 92.9% | 0.16% | 48%; 790; 228; 330 ms |
 | With the callers' searches | 99.6%, 99.2% | 99.6%, 98.7% | 0.01%, 0.05% | 42%; 715; 155; 75 ms |
-| With a pause that follows the lag | 51.7% | 51.1% | 3.0% | The slug head was merged with an org head as the cut began |
+| **With a pause that follows the lag** | 99.7% | 99.5% | 0.05% | 46%; 856; 174; 100 ms |
+| The same, in a run that merged the slug head with an org head | 51.7% | 51.1% | 3.0% | |
 
-The `TargetDemand` of that command lets 1,500 requests per second fit one head. Such a merge occurred in 4 of about 14 runs, always as the cut began, and on the earlier code too.
+The `TargetDemand` of that command lets 1,500 requests per second fit one head. Such a merge occurred in 3 of 13 runs, always as the cut began, and on the earlier code too.
 The merged head then has twice the load that its owner can take, and the admission oscillates as it did on real machines. So an overload of an owner is not harmless yet.
 
 The command of [the earlier entry](mailbox-capacity.md#results) has owners with CPU time to spare. It answered 99.85% before, 99.05% with a fixed pause of 410 ms, 99.81% with 320 ms, and 99.43% with the pause that follows the lag.

@@ -55,7 +55,7 @@ func GetInitialPostRate(requestRate float64, isIsolated bool) float64 {
 // sends up to 1,000 per second, which take a third of a core, and half as many once its goroutines have a lag. The pause stays well below SlotMemory.
 func GetCallPollInterval(slotCount uint64, minInterval, lag time.Duration) time.Duration {
 	const timePerSlot, maxLag = 800 * time.Microsecond, 16 * time.Millisecond
-	perSlot := timePerSlot + timePerSlot*min(lag, maxLag)/maxLag
+	perSlot := timePerSlot + min(lag, maxLag)/(maxLag/timePerSlot)
 	return max(time.Duration(min(slotCount, MaxGroupedSlotCount))*perSlot, minInterval)
 }
 
