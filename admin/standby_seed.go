@@ -4,8 +4,10 @@ import (
 	"context"
 	"encoding/hex"
 	"encoding/json"
+	"errors"
 	"strings"
 
+	"github.com/nuvola-fleet/ledger/internal/base/failure"
 	"github.com/nuvola-fleet/ledger/internal/engine"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
 	"github.com/nuvola-fleet/ledger/internal/jobs/load"
@@ -66,8 +68,11 @@ func seedStandby(ctx context.Context, store objectstore.Store, client *storeio.C
 		return starts, result, err
 	})
 	// A faster process may have created the database, and destroyed the seed.
-	if exists, _ := directory.CheckDatabaseExists(ctx, client); err != nil && exists {
+	exists, checkErr := directory.CheckDatabaseExists(ctx, client)
+	if err != nil && exists {
 		return nil
+	} else if checkErr != nil && errors.Is(err, failure.ErrCorrupt) {
+		return checkErr
 	}
 	return err
 }
