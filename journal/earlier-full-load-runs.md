@@ -1,6 +1,6 @@
 # Full-load runs up to version 0.4
 
-[Performance](../docs/performance.md#full-load) has the figures of version 0.5.
+[Performance](../docs/performance.md#full-load) has the current figures.
 
 The full load is 600 instances, 6,000 publishes and 80,000 reads per second, through package `table`. The clients were 150 virtual machines of
 4 cores on shared hosts, and every client is counted. The hosts withheld a median 2 to 5% of a machine's CPU time, and up to 50%.

@@ -44,3 +44,27 @@ A busy owner uses 40 to 48% of a core: 16% of that for store requests, 7% for co
 **Wrong guess.** The model of the peer cut had limited the storage nodes' bandwidth, and passed with 99.85%. It charged too little CPU time for a store request and had shallow trees, so it could not show the real limit.
 
 A third run halved `TargetDemand`. Its report was lost, so the third question stayed open.
+
+## The second run, at `b61b9776` and `a216478f`
+
+The same sizes, on other machines: the hosts withheld a mean of 13 to 17%. Version 0.5 loaded the data in format 3. `b61b9776` and version 0.5 then alternated three times; [where the time goes](where-the-time-goes.md) has the result.
+During the first pair, some links to two storage nodes were reported as silent. Finalization to format 4 took 2.1 s, and the faults ran at `a216478f`. No run had a violation.
+
+| Fault | `1213537c` | `a216478f` | Verdict |
+| --- | --- | --- | --- |
+| A third lose their peers | 94.3% at the others, 93.8% at that third; 1.1% unknown | 99.99% and 99.4%; 0.01% unknown. From 5 s on, no failure at the others and a p99 of 314 to 494. From 10 s on, 99.97% at that third | **Met,** except for the memory, and for that third's p99 of 2.1 to 2.6 s |
+| 5% pause every other second | p99 2,900 at first; 53 failures | 927 in the first second, then 269 to 417; no failure | **Met** |
+| 5% flap | The others' p99 is 1,530; the flapping members answer 96% of their polls | 292 to 348 from 5 s on; they answer all polls and 99.8% of their publishes | **Met** at the others |
+| All peer traffic is cut | 65%; 10% unknown; 272 MiB | 52%; 10% unknown; 378 MiB. From 10 s on 83% instead of 64%, but 5 to 14% from the third to the eighth second | Missed, and **worse at its start** |
+| A new bucket's limit | 99.90% of the publishes, 96% of the polls, 92% of the lookups | 98.9%, 93%, 76% | Missed, and **worse**. The caches were colder, and large heads were moved as slow |
+| Restart of all instances | Not run | 16 s. Version 0.5 took 13 | Missed |
+| An empty database, at the full load from its first second | Not run | 68% of the publishes in the 40th second. One head of 3 MB made 0.4 revisions per second | Missed. Version 0.5 took 32 s after a ramp of 4 s |
+
+One instance had 335 MiB before the first fault. The reports have only each process's peak, so the later phases' own memory is unknown unless it was higher.
+
+**Wrong guesses.**
+
+- I took the first run's tail for the effect of stolen time and of the trees. Much of it was the layout: heads had merged during the warm-up. On the unmerged layout, version 0.5 reached 300 ms once.
+- The model of the complete cut, now with CPU-bound owners, passed with 99.7%. It has hidden that collapse four times, and a pass there is no evidence.
+
+**For the next run.** Add the other clients only after the load has ended: one slow loader delayed both runs, by 3 and 8 minutes.
