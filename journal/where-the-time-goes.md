@@ -10,7 +10,7 @@ Machines' shares are means of `/proc/stat`, sampled every second in the second a
 | Load 2 billion records | About 290 s: a loader's CPU time on its 4 cores | Half after 341 s, 90% after 436, the last after 812 | Loaders: 68% computing, 17% kernel, 5% stolen, 10% idle, sending 52 MB/s. Storage nodes: 21%, 37%, 7%, 32%; 2% waiting for the disk | A slower machine: the last had lost over a third of its CPU time |
 | `publish` | 100 / 152 ms at p50 / p99: two round trips of 20 to 80 ms | p50 162, 158, 160. **p99 362, 308, 317.** p99.9 797, 441, 564 | 67 to 71 ms prewrite, 74 to 77 commit, 5 to 6 other peer calls, 5 in the client. In each of the two steps, 26 ms wait for the PUT in flight and 44 for the next | **Slow callers:** eight of 120 machines have 47, 39 and 50% of the slowest 1%'s time. In two windows, one owner whose host stalled has 34 and 22%. The two overlap |
 | `poll` | 50 / 79 ms: one round trip | p50 81 to 84; p99 208, 170, 175 | 76 to 78 ms waiting for a validated head | 153 to 231 ms for the same, 27 to 42 for a second call, and 16 to 34 in the client |
-| First read | About 330 ms: seven sequential GETs for the read and three to open, each the first of four copies at 32 ms | p50 388 to 492; p99 642, 919, 845 | 154 ms to open and 282 to read | Not separated. The read's p99 is 570 ms, with the same seven round trips |
+| First read | 224 ms for the read alone: seven sequential GETs, each the first of four copies at 32 ms | p50 388 to 492; p99 642, 919, 845 | 154 ms to open and 282 to read | Not separated. The read's p99 is 570 ms, with the same seven round trips |
 | Machines | | | Clients: 20% computing, 24% kernel, 13% stolen, 43% idle, sending 5 to 7 MB/s. Storage nodes: 8%, 17%, 11% and 64%; 1% waiting for the disk | A tenth of the clients lost over 38% of their CPU time, and the worst 59 to 69% |
 
 The median is 1.6 times its limit, and the p99 2.0 to 2.4 times. **The requirement of 300 ms is missed in all three windows.**
@@ -19,9 +19,9 @@ The median is 1.6 times its limit, and the p99 2.0 to 2.4 times. **The requireme
 
 | Change | Gain | Where it was measured |
 | --- | --- | --- |
-| [No merges while the load rises](owner-work.md) | 41 heads stay, instead of about 33, and no head has 600 commits per second. The p50 falls by about 5 ms | Two clusters, so the hosts differ. Version 0.5 then ran on that layout too, and its p50 was 161 to 168 instead of 175 to 177 |
+| [No merges while the load rises](owner-work.md) | About 40 busy heads stay, instead of 34, and no head has 600 commits per second. The p50 falls by about 5 ms | Two clusters, so the hosts differ. Version 0.5 then ran on that layout too, and its p50 was 161 to 168 instead of 175 to 177 |
 | [The next flush's nodes are loaded in advance](owner-work.md) | At 570 commits per second, a head has 291 KB instead of 459; 146 / 254 ms instead of 160 / 269 | Virtual time. At full size and 300 commits per second: 85 to 86 KB instead of 90 to 103 |
-| [Copies of PUTs up to 512 KiB](owner-work.md) | 131 / 215 ms instead of 146 / 254 for that head | Virtual time. No head of the three windows was that large |
+| [Copies of PUTs up to 512 KiB](owner-work.md) | 131 / 215 ms instead of 146 / 254 for that head | Virtual time. The busiest owners of the first window had heads of under 150 KB |
 | [Heads stay on quiet machines](slow-hosts.md) | 3 to 14% of the p99 | Virtual time. At full size, beside owners that pause, the p99 is under 500 ms after 1 s instead of 7 |
 | A second validator | The `poll` p99 is 180 ms instead of 217 beside stalls of 400 ms | Virtual time. At full size, 0.2 reads per second bypassed their owner in the first window, against 16 |
 | Rewrites of uncontended keys merge no heads | `publish-checked` has a p99 of 219 to 225 ms instead of 263 to 366. Its p50 rises from 93 to 128, and its bill from $25,000 to $58,000 | One machine, three alternating runs |
