@@ -193,7 +193,7 @@ func (p *peer) resetWatchdog(now time.Time, delay time.Duration) {
 func (t *peerTable) recordReply(p *peer, reply message, sentAt time.Time) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	t.endIsolationLocked()
+	t.endIsolationLocked(p, sentAt)
 	previousHealth, isFirstReply := p.getHealth(), p.repliedAt.IsZero()
 	p.repliedAt, p.lag = time.Now(), reply.lag
 	if !p.addFlags(reply.flags) && !sentAt.Before(p.flaggedAt) {

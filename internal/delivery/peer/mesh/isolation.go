@@ -79,12 +79,13 @@ func (t *peerTable) recordTimeoutLocked() (isFirst bool) {
 	return i.lostCount == 1
 }
 
-// endIsolationLocked follows each reply. If the network flaps, the instance stays on the store for a
+// endIsolationLocked follows each reply of p to a request of sentAt. If the network flaps, the instance stays on the store for a
 // while, as each further cut would delay its calls by the time that it takes to notice it.
-func (t *peerTable) endIsolationLocked() {
+func (t *peerTable) endIsolationLocked(p *peer, sentAt time.Time) {
 	i, now := &t.isolation, time.Now()
-	// The timeouts before the first reply show the lost members of an earlier fleet, not an outage.
-	if i.lostCount >= policy.ProbedPeerCount && !i.repliedAt.IsZero() && now.Sub(i.repliedAt) >= minOutageTime && !t.IsIsolated() {
+	// An idle or new instance also meets timeouts and no reply if other members are lost. Only an outage delays p too.
+	wasDelayed := !i.repliedAt.IsZero() && (now.Sub(sentAt) >= policy.MinPingTimeout || p.unreachableAt.After(i.repliedAt))
+	if wasDelayed && i.lostCount >= policy.ProbedPeerCount && now.Sub(i.repliedAt) >= minOutageTime && !t.IsIsolated() {
 		i.period.Store(&isolatedPeriod{startsAt: i.firstLostAt})
 	}
 	i.lostCount, i.repliedAt = 0, now

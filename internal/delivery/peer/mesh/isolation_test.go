@@ -11,13 +11,14 @@ import (
 // The timeouts come so late in each cut that the instance is never isolated.
 func TestRepeatedOutagesThatEndBeforeIsolationCountAsFlapping(t *testing.T) {
 	for name, test := range map[string]struct {
-		silence      time.Duration
-		timeoutCount int
-		expected     bool
+		silence, replyDelay time.Duration
+		timeoutCount        int
+		expected            bool
 	}{
-		"own network":           {time.Second, policy.ProbedPeerCount, true},
-		"other members reply":   {minOutageTime / 10, policy.ProbedPeerCount, false},
-		"idle with a dead peer": {time.Second, 1, false},
+		"own network":           {time.Second, minOutageTime / 2, policy.ProbedPeerCount, true},
+		"other members reply":   {minOutageTime / 10, minOutageTime / 2, policy.ProbedPeerCount, false},
+		"idle with a dead peer": {time.Second, minOutageTime / 2, 1, false},
+		"idle with a lost zone": {time.Second, time.Millisecond, policy.ProbedPeerCount, false},
 	} {
 		t.Run(name, func(t *testing.T) {
 			runFleet(t, 0, func(t *testing.T, f *testFleet) {
@@ -34,7 +35,7 @@ func TestRepeatedOutagesThatEndBeforeIsolationCountAsFlapping(t *testing.T) {
 					if m.IsIsolated() {
 						t.Fatal("IsIsolated=true at the first timeout, expected false")
 					}
-					m.recordDelayedReplies(0, 0, time.Millisecond)
+					m.recordDelayedReplies(0, 0, test.replyDelay)
 				}
 				if m.isDegraded() != test.expected {
 					t.Errorf("isDegraded=%t, expected %t", m.isDegraded(), test.expected)
