@@ -36,7 +36,6 @@ Eight instances with 0.07 cores each, 6 s of overload in virtual time:
 
 **Why it is open.** A caller with 15 calls per second needs about 300 ms at twelve times that to notice a surge, which is when its first ping times out. A caller whose own load does not rise notices nothing.
 
-**It can fail CI.** The case `peers` of `TestInstancesWithoutSpareCPUKeepCommittingAndRecover` exceeded its ratio in 2 of 225 runs, with 163 unknown outcomes beside 1,051 retryable errors, and 113 beside 844.
-Members were marked in both. The median run has 2 to 4 unknown outcomes, and one without a marked member had 31.
+The bursts of unknown outcomes that followed some of these failovers had [causes of their own](bug-lagging-owner-leaves-commits-in-doubt.md).
 
 **Tests.** `TestSuddenOverloadCausesNoFailover` is an expected failure. It now has twelve times the load instead of 24, where the failovers have nearly ended. `TestSurgeOfCallsExtendsPingTimeout` covers the rule.

@@ -9,6 +9,7 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/delivery"
 	"github.com/nuvola-fleet/ledger/internal/delivery/mailbox"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
+	"github.com/nuvola-fleet/ledger/internal/overload"
 	"github.com/nuvola-fleet/ledger/internal/policy"
 	"github.com/nuvola-fleet/ledger/internal/storeio"
 )
@@ -48,13 +49,14 @@ func (r *ownerRoute) DeliverRequests(ctx context.Context, view *delivery.View, r
 	if view.Load.SlotCount == 0 || r.Settings.CombineRate == 0 || len(r.postings) == 0 && r.hasBecomeIdle(view) {
 		return requests, nil
 	}
-	isOwner, stallTimeout := r.host.IsActingOwner(r.start), policy.GetOwnerStallTimeout(view.Load.SlotCount)
+	isOwner, stallTimeout, roundTrip := r.host.IsActingOwner(r.start), policy.GetOwnerStallTimeout(view.Load.SlotCount), r.store.GetSlowRoundTrip()
 	if isOwner && r.shouldYield() { // A spare begins with cold caches.
 		stallTimeout = policy.SlotMemory
 	} else if isOwner { // It has lost races to a second owner, which may have given up the head since.
-		stallTimeout = policy.GetOwnerStallTimeout(1)
+		// The lag of this instance does not delay the revisions of the other, and nobody else would end the stall.
+		stallTimeout, roundTrip = policy.GetOwnerStallTimeout(1), overload.ExcludeLag(roundTrip, r.Overload.GetLag())
 	}
-	if r.shouldBypass(view, requests, r.store.GetDelay(stallTimeout)) {
+	if r.shouldBypass(view, requests, stallTimeout.GetDuration(roundTrip)) {
 		if isOwner {
 			clear(r.postings) // Its own revisions would count as progress of the other owner.
 		}

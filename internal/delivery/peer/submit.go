@@ -67,7 +67,7 @@ func (c *Client) forwardRequest(ctx context.Context, f *forwardedRequest) (resul
 			result.View, err = view, nil
 		}
 	} else if err == nil && result.Code != head.CodeDone && result.Status.State != head.StatePending {
-		c.host.NoticeReply(result.View, []head.Status{result.Status}) // It is from applyMailboxCommit.
+		c.host.NoticeReply(result.View, []head.Status{result.Status}) // It is from findStatus.
 	} else if err == nil && result.Code == head.CodeWrongRange && c.needsMailbox(f.start) {
 		for _, link := range result.View.Links {
 			c.mailboxes.ExpectOpening(link.Start)
@@ -97,6 +97,9 @@ func (o *Owner) serveRequest(ctx context.Context, d *codec.Decoder, e *codec.Enc
 	if err != nil {
 		return err
 	}
+	if f.request.Kind == head.KindCommit && result.Code == head.CodeBelowWatermark {
+		result.Status = o.findStatus(ctx, result.View, f.request.Owner.Attempt)
+	}
 	if f.extent != nil {
 		f.extent.Request = f.request
 	}
@@ -113,6 +116,17 @@ func (o *Owner) serveRequest(ctx context.Context, d *codec.Decoder, e *codec.Enc
 		return nil
 	}
 	return o.encoder.encodeView(ctx, e, result.View, f.extent)
+}
+
+// findStatus returns the status of attempt in view, or the zero value if that is not certain. It saves the sender of a Commit
+// in doubt up to two calls, for which an overloaded owner leaves no time.
+func (o *Owner) findStatus(ctx context.Context, view *delivery.View, attempt head.Attempt) head.Status {
+	if hasStatus(view, attempt) {
+		if status, err := view.GetStatus(ctx, o.nodes, attempt); err == nil && !status.IsPresumed {
+			return status
+		}
+	}
+	return head.Status{}
 }
 
 // omitsView reports whether the reply to f ends before its view, as with isViewTooLarge. Each of an instance's

@@ -10,6 +10,21 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/lab/scenario"
 )
 
+// addSlowRequests raises the round trip that m has measured by replyDelay.
+func (m *member) addSlowRequests(replyDelay time.Duration) {
+	m.t.Helper()
+	const name, requestCount = "latency-sample", 128
+	m.DelayReplies(func(request scenario.Request) bool { return request.Name == name }, replyDelay)
+	requireNoError(m.t, background.RunParallel(m.t.Context(), requestCount, func(ctx context.Context, _ int) error {
+		store := m.getResolver().Store
+		if err := store.CreateObject(ctx, name, []byte("1")); err != nil {
+			return err
+		}
+		_, err := store.GetObject(ctx, name, "")
+		return err
+	}))
+}
+
 // openLaggingCaller returns a member without units that is short of CPU, and whose own store requests have lately been slow.
 func (f *fleet) openLaggingCaller() *member {
 	f.t.Helper()
@@ -21,16 +36,7 @@ func (f *fleet) openLaggingCaller() *member {
 	})
 	time.Sleep(joinTime)
 	caller.commitValues("a/warm=1", "b/warm=1")
-	const name, requestCount = "latency-sample", 128
-	caller.DelayReplies(func(request scenario.Request) bool { return request.Name == name }, time.Second)
-	requireNoError(f.t, background.RunParallel(f.t.Context(), requestCount, func(ctx context.Context, _ int) error {
-		store := caller.getResolver().Store
-		if err := store.CreateObject(ctx, name, []byte("1")); err != nil {
-			return err
-		}
-		_, err := store.GetObject(ctx, name, "")
-		return err
-	}))
+	caller.addSlowRequests(time.Second)
 	requireAtMost(f.t, "the usual round trip, tripled", 3*scenario.RoundTrip, caller.getResolver().Store.GetSlowRoundTrip())
 	return caller
 }
