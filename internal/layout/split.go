@@ -22,7 +22,8 @@ const (
 	bulkDemand = 1.5
 )
 
-// AdvanceWindow returns the Window and the PeakDemand for h, a revision that is about to be stored and has no maintenance running.
+// AdvanceWindow returns the Window and the PeakDemand for h, a revision that is about to be stored and has no maintenance running,
+// unless MayAdvanceDuringFlush is true.
 //
 // A head earns credit for the time that its rate is below the threshold of a split, and spends it while the rate is above.
 // A burst or the backlog of an outage therefore splits nothing, and a new head splits at once. Once the credit is spent,
@@ -76,6 +77,13 @@ func (c *Conditions) AdvanceWindow(h *head.Head) (head.Window, uint64) {
 	}
 	c.decideSplit(&next, splitter{c, h, transactions, fresh, c.listRangeReads(h.Keys, requestShare*rate), rate, isSaturated})
 	return next, uint64(max(c.GetPeakDemand(h), rate))
+}
+
+// MayAdvanceDuringFlush reports whether h takes the steps toward a split beside its running maintenance. The split
+// itself follows that. A flush of a saturated owner can take seconds, and each step would otherwise wait for the end of one.
+func (c *Conditions) MayAdvanceDuringFlush(h *head.Head) bool {
+	return c.HasOwners && h.IsActive() && !h.HasFrozenNeighbor && len(h.GetDueSeparators()) == 0 &&
+		c.getWindowRate(h, c.Settings.SplitWindow) > saturationRatio*c.Settings.TargetDemand
 }
 
 // delaysOtherTenants reports whether large transactions or one tenant dominate h.

@@ -22,6 +22,15 @@ func IsBacklogTooLong(queuedCount int, medianAge, roundTrip, remaining time.Dura
 	return queuedCount >= minCount && medianAge > minRoundTripCount*roundTrip && remaining < requiredTime
 }
 
+// GetWriteShare returns the part of its usual limits up to which the owner of a head takes writes. buildTime is that of the head's last revision.
+//
+// Each queued write keeps a goroutine, and each revision copies the whole head. An owner that is short of CPU and kept
+// its limits would spend most of its time on those and on garbage collection, and its flushes and splits would take seconds.
+func GetWriteShare(lag, maxLag, buildTime time.Duration) float64 {
+	const maxBuildTime = 50 * time.Millisecond
+	return getServedShare(PriorityWait, max((float64(lag)+1)/(float64(maxLag)+1), float64(buildTime)/float64(maxBuildTime)))
+}
+
 // GetWithdrawalMargin returns how long before its deadline an owner refuses a Commit that has arrived with remaining, and is still
 // in no PUT. That is the time of a PUT and of the reply, on a store with slowRoundTrip and in an instance with lag.
 func GetWithdrawalMargin(remaining, slowRoundTrip, lag time.Duration) time.Duration {

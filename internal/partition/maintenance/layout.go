@@ -81,6 +81,9 @@ func (l *Layout) UpdateRevision(next *head.Head) {
 		next.PostponeMaintenance(conditions.WallTime)
 	}
 	if conditions.RecordRevision(next); !next.CanChangeMaintenance(conditions.WallTime) {
+		if !pause.appliesTo(next) && conditions.MayAdvanceDuringFlush(next) {
+			next.Load.Window, next.Load.PeakDemand = conditions.AdvanceWindow(next)
+		}
 		return
 	}
 	requestCount := next.Load.RequestCount

@@ -17,6 +17,10 @@ const maxQueuedCount = 16384
 // maxForwardedCount bounds the forwarded writes among those, each of which keeps a goroutine. One tenant can fill three quarters of that.
 const maxForwardedCount, maxTenantDemand = 4096, 3072 * head.DemandUnitSize
 
+// overload.GetWriteShare lowers maxForwardedCount and maxViewSize for a head. One whose revision needs
+// more memory than that queues minForwardedCount writes, which keep its revisions and so its watermark advancing.
+const maxViewSize, minForwardedCount = 32 << 20, 64
+
 // minLargeWriteSize is the size from which a write gives way to the others of its head.
 const minLargeWriteSize = 32 << 10
 
@@ -59,6 +63,9 @@ func (m *Machine) admitRequest(now time.Time, view *delivery.View, p *delivery.P
 		p.SetError(overload.ErrBacklog)
 	case isForwardedWrite(p) && m.exceedsTenantDemand(p), isWrite && m.isBehindBacklog(now, p) && !m.mayPassBacklog(now, p):
 		m.refuseForBacklog(view, p)
+	case isForwardedWrite(p) && m.exceedsCPUShare(p) && !m.mayPassBacklog(now, p):
+		m.shedCount++
+		m.refuseForBacklog(view, p)
 	default:
 		m.queue = append(m.queue, p)
 		m.env.forwardedCount.Add(m.forwarded.addRequest(p))
@@ -87,6 +94,15 @@ func (m *Machine) isBehindLargeWrites(p *delivery.Pending) bool {
 func (m *Machine) exceedsTenantDemand(p *delivery.Pending) bool {
 	queued := m.forwarded.byTenant[p.Request.GetTenant()]
 	return queued.demand-queued.largeSize >= maxTenantDemand
+}
+
+// exceedsCPUShare reports whether the owner lacks the CPU time for the forwarded write p. See journal/bug-empty-database-collapses.md.
+func (m *Machine) exceedsCPUShare(p *delivery.Pending) bool {
+	if m.forwarded.count < minForwardedCount || p.Priority >= overload.PriorityMaintenance {
+		return false
+	}
+	share := overload.GetWriteShare(m.env.GetLag(), m.env.Settings.MaxSchedulingDelay, m.buildTime)
+	return share < 1 && (float64(m.forwarded.count) >= share*maxForwardedCount || m.view != nil && float64(m.view.MemorySize) >= share*maxViewSize)
 }
 
 // mayPassBacklog reports whether most of the queue belongs to another tenant than the write p, and the head still serves writes.

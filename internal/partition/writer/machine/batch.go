@@ -25,6 +25,8 @@ type Batch struct {
 	// barrierDeadline is when the requests that barriers have excluded may be written, or zero.
 	barrierDeadline time.Time
 	startsCombining bool
+	startedAt       time.Time
+	shedCount       uint64
 	confirmations   []*Confirmation
 	done            chan struct{}
 }
@@ -61,7 +63,7 @@ func (m *Machine) beginBatch(now time.Time, requests []*delivery.Pending) Action
 	}
 	m.batch = &Batch{
 		Base: m.roundView, env: m.env, entries: entries, barrierDeadline: barrierDeadline,
-		startsCombining: m.hasContentionMarker, done: make(chan struct{}),
+		startsCombining: m.hasContentionMarker, startedAt: now, shedCount: m.shedCount, done: make(chan struct{}),
 	}
 	m.isActionUsingQueue = true
 	return Build{m.batch}
@@ -80,6 +82,7 @@ func (b *Batch) BuildRevision(now time.Time) {
 	if b.startsCombining && next.Load.Group == 0 {
 		next.Load.Group = max(next.Load.LastGroup, 1)
 	}
+	next.Load.RequestCount += b.shedCount // The applied writes alone would hide the need for a split.
 	env.Host.PrepareRevision(next)
 	next.AdvanceWatermark(env.Settings, wallTime)
 	if plan.claimsMaintenance = next.ClaimMaintenance(env.Settings, wallTime); len(applied) > 0 || plan.claimsMaintenance {
@@ -153,6 +156,7 @@ func (m *Machine) EndBuild(now time.Time) Action {
 		}
 	}
 	if b.Plan != nil {
+		m.buildTime, m.shedCount = now.Sub(b.startedAt), m.shedCount-b.shedCount
 		return m.beginPut(now)
 	}
 	if m.endBatch(false); !hasOpenEntry {

@@ -144,6 +144,10 @@ type busyPeriod struct {
 	hasPutTimedOut bool
 	// forwarded has the forwarded writes in queue.
 	forwarded tenantQueues
+	// buildTime is the duration of the last Build that had a revision to store.
+	buildTime time.Duration
+	// shedCount counts the writes that exceedsCPUShare has refused since then.
+	shedCount uint64
 	// hasLostRace means that another writer preceded the last PUT.
 	hasLostRace bool
 }
