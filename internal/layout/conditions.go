@@ -82,7 +82,11 @@ func (c *Conditions) isSaturated(h *head.Head, rate float64) bool {
 		mayCauseOverload = rate > min(onlyHeadRatio*c.Settings.TargetDemand, c.getCapacity(h).delayRate)
 	}
 	return c.hasFlushBacklog(h) && c.isFilling(h) && rate > c.Settings.SplitRate || c.refusesLargeWrites(h) ||
-		c.IsOverloaded && mayCauseOverload || c.HasOwners && rate > saturationRatio*c.Settings.TargetDemand
+		c.IsOverloaded && mayCauseOverload || c.exceedsOwnerCapacity(rate)
+}
+
+func (c *Conditions) exceedsOwnerCapacity(rate float64) bool {
+	return c.HasOwners && rate > saturationRatio*c.Settings.TargetDemand
 }
 
 // hasFlushBacklog reports whether the writes of h outpace its flushes, of which one runs at a time.

@@ -51,7 +51,8 @@ func (c *Conditions) AdvanceWindow(h *head.Head) (head.Window, uint64) {
 	switch {
 	case isSaturated && len(window.Separators) > 0:
 		spent *= 2
-	case isSaturated && c.getBufferShare(h) >= urgentBufferShare:
+	// An overloaded owner refuses writes long before its buffers are that full.
+	case isSaturated && c.getBufferShare(h) >= urgentBufferShare, c.IsOverloaded && c.exceedsOwnerCapacity(rate):
 		spent *= 2 * creditWindowCount
 	case c.HasOwners && c.getBufferShare(h) >= slowBufferShare:
 		spent *= 2
@@ -82,8 +83,7 @@ func (c *Conditions) AdvanceWindow(h *head.Head) (head.Window, uint64) {
 // MayAdvanceDuringFlush reports whether h takes the steps toward a split beside its running maintenance. The split
 // itself follows that. A flush of a saturated owner can take seconds, and each step would otherwise wait for the end of one.
 func (c *Conditions) MayAdvanceDuringFlush(h *head.Head) bool {
-	return c.HasOwners && h.IsActive() && !h.HasFrozenNeighbor && len(h.GetDueSeparators()) == 0 &&
-		c.getWindowRate(h, c.Settings.SplitWindow) > saturationRatio*c.Settings.TargetDemand
+	return c.exceedsOwnerCapacity(c.getWindowRate(h, c.Settings.SplitWindow)) && h.IsActive() && !h.HasFrozenNeighbor && len(h.GetDueSeparators()) == 0
 }
 
 // delaysOtherTenants reports whether large transactions or one tenant dominate h.

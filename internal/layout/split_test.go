@@ -330,3 +330,13 @@ func TestReadSplitAvoidsKeysThatAreBeingWritten(t *testing.T) {
 	d.HasOwners = true
 	requireSeparators("peer mode", indexKeys, false)
 }
+
+func TestOverloadedOwnerSpendsCreditOfSaturatedHeadWithinSeconds(t *testing.T) {
+	for isOverloaded, maxCount := range map[bool]int{false: 1, true: MaxPieceCount} {
+		d := newDatabase(t, true)
+		d.commitAtRate(20, time.Minute, d.drawKey)
+		d.IsOverloaded = isOverloaded
+		d.commitAtRate(200, 10*time.Second, d.drawKey)
+		d.requireHeadCount(min(maxCount, 2), maxCount)
+	}
+}
