@@ -41,4 +41,46 @@ go test ./internal/lab/bench -run 'TestVirtual$' -v -args -workload=fleet -peers
 The second row is not kept. It misses the target too, and gives each owner hundreds of calls per second more, while the publishes are just at their target. The model had no limit on CPU time.
 It is the next thing to try on real machines. The rest needs fewer nodes per read.
 
-`TestPeersCommitUnderGetLimitOfBucket` is the expected failure.
+## GETs that many calls wait for
+
+A second run on real machines, with colder caches, answered 98.9% of the publishes, 93% of the polls and 76% of the lookups. The report shows four things:
+
+- **Most failed publishes probably waited for one slug head.** 85% of the failures began within 5 s, in orgs of all sizes. That head's owner had no lag, was not moved, and spent 15.7 s in 175 PUTs, twice the usual time.
+  The report has no single requests, but one cause fits, and a test reproduces it. After a PUT's reply is lost, the owner needs a GET. Each retry of that GET counted as a hedge of the unanswered PUT, and so needed a token or 2 s.
+- The first guess was a regression through the new placement rule. It did move 11 heads whose owners lagged by 2 to 7 ms, and those needed GETs for their caches. But publishes began to fail before the first move.
+- The 4,000 "hedges" per second are retries. `store.events:hedge` counts both, and stays within 3% of the refusals.
+- The 65,000 pings per second probably follow late calls. In the model they fall with the reads' latency. They send the store nothing.
+
+| Change | Reason |
+| --- | --- |
+| **Urgent GETs** are retried within about 40 ms, without a token or the pacing of their object, up to 64 times | A store refuses at random, so a GET's share is its rate of tries. Urgent are the GET after an owner's PUT, and those of its flushes, of a validator, and of the nodes of a commit |
+| The node with the most waiters is loaded first. Waiting reads repeat their peer call every 200 ms | A replica sent one call for all its reads. A node that 200 polls needed then starved behind newer ones like a leaf for one history read |
+| A loaded node releases the reads that wait for their turn | They stayed in the queue |
+| A member sends a GET of a busy head at most every 250 ms | With urgent retries alone, validators took the GETs that nodes needed |
+| While the store refuses the coordinator's requests, a member with spare CPU time keeps its units | Only a unit test covers this. The model has no limit on CPU time, and moved almost nothing |
+
+The model is the command above with `-warm-up=12s` and `bucket-limit=0.115`. Each figure is one run. The seed changes the result a lot, probably because it decides which heads share a storage node.
+
+| Variant | Seed | Publishes | Their p99, ms | Polls | Their p50, ms | Lookups | History |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Before | 1; 2; 3 | 99.87; 99.99; 99.85 | 1,640; 865; 2,545 | 93.5; 98.4; 96.4 | 1,172; 590; 632 | 80; 88; 77 | 58; 54; 56 |
+| Urgent GETs of heads and flushes | 1 | 99.83 | 2,790 | 95.2 | 183 | 71 | 47 |
+| And the most waiters first | 1 | 99.93 | 1,571 | 96.9 | 217 | 79 | 39 |
+| And urgent nodes of commits | 1; 2 | 99.98; 100 | 623; 550 | 97.7; 98.0 | 211; 178 | 82; 84 | 45; 46 |
+| And the release of waiters | 1 | 99.99 | 835 | 97.9 | 177 | 83 | 52 |
+| **And the interval of a head's GETs** | 1; 2; 3 | 99.99; 99.98; 99.99 | 635; 916; 568 | 98.5; 98.6; 98.6 | 272; 274; 266 | 89; 86; 90 | 56; 56; 57 |
+
+In the expected failure, which starts cold, polls rise from 63–67% (3 runs) to 76–89% (21 runs), and every publish is answered as before. None of this has run on real machines.
+
+| Not kept | Result |
+| --- | --- |
+| Urgent GETs for the reads that an owner answers itself | Polls 95.4% against 95.2% |
+| Urgent retries of nodes with three waiters | Polls 98.1%, but 97.7% and 97.5% when repeated |
+| A third of the interval between node GETs of reads | Polls 98.3%, lookups 87 to 88%, but 60% more refusals, and publishes at 99.91 to 99.95% |
+
+**Cost.** While the store refuses requests, and for 5 s afterwards, a strong read of a busy head waits up to 250 ms longer, and a slow owner with spare CPU time keeps its head.
+
+**The reads still miss 99%.** Without the limit, the model's reads and commits load about 800 nodes per second, and the limit is 630 GETs. Polls of the roster, the table writers, the activity viewers and the mailboxes take about 80 of those.
+
+`TestUrgentGetConfirmsPutWithLostReplyDespiteRefusals`, `TestFetchWithMostWaitersIsFirstAndLoadedObjectReleasesItsWaiters`, `TestCommitLoadsNodeDespiteRefusalsAndReleasesWaitingRead`,
+`TestMemberSpacesGetsOfBusyHeadWhileStoreRefuses` and `TestOnlyMemberWithoutSpareCPULosesHeadWhileStoreRefuses` show the fixes. `TestPeersCommitUnderGetLimitOfBucket` is the expected failure.

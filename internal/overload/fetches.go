@@ -15,10 +15,13 @@ const fetchPacingStep = 80 * time.Millisecond
 // minFetchInterval drains the queue. If that were released at once, it would cause the next refusals.
 const minFetchInterval = 2 * time.Millisecond
 
+// maxConfirmationInterval is the result of GetConfirmationInterval from overloadedShare on.
+const maxConfirmationInterval = 250 * time.Millisecond
+
 // fetchQueue spaces the GETs with which reads fill the cache, while the store refuses requests. A store refuses at random, so
 // commits and flushes get their GETs only if reads send few more than it admits. As in Pacer, the interval follows from the share of refusals.
 //
-// The object that was requested last is first. That prefers the popular ones, and the next level of a tree whose parent has just arrived.
+// The object with the most waiters is first, and among equals the one that was requested last. That is often the next level of a tree whose parent has just arrived.
 type fetchQueue struct {
 	// order has one *fetchWaiters per element of byName. It is empty unless isRunning.
 	order     list.List
@@ -62,16 +65,47 @@ func (s *State) WaitUntilFetchIsDue(ctx context.Context, getName func() string) 
 	return ctx.Err()
 }
 
+// ReleaseFetchWaiters ends the waits for the object name, which another GET has loaded.
+func (s *State) ReleaseFetchWaiters(name string) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if element := s.fetches.byName[name]; element != nil {
+		s.fetches.removeWaiters(element)
+	}
+}
+
 // MayRetryRefusal reports whether a request of priority that the store has refused is repeated without a token.
 // The pacing of a member's reads leaves room for it, and its own calls would otherwise have spent the tokens.
 func (s *State) MayRetryRefusal(priority Priority) bool {
 	return priority > PriorityRead && s.ReachesOwners() && s.IsStoreRefusing()
 }
 
+// GetConfirmationInterval returns the least time between a member's GETs of one busy head. One
+// GET answers all reads that wait for it, so an interval costs them only time, and leaves GETs for nodes.
+func (s *State) GetConfirmationInterval() time.Duration {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if !s.ReachesOwners() || !s.store.hasRefusedLately() {
+		return 0
+	}
+	return time.Duration(min(s.store.refusedRequestShare/overloadedShare, 1) * float64(maxConfirmationInterval))
+}
+
 // ShouldShareFetch reports whether a member loads a node for work of priority through a peer, which trades CPU time for GETs.
 // A scan would fill the caches of the peers, and a flush needs the ETags.
 func (s *State) ShouldShareFetch(priority Priority) bool {
 	return priority > PriorityWait && priority < PriorityMaintenance && s.IsStoreRefusing() && !s.IsShortOfCPU()
+}
+
+// selectNextFetch returns an element of order, which must not be empty.
+func (q *fetchQueue) selectNextFetch() *list.Element {
+	next := q.order.Back()
+	for element := next.Prev(); element != nil; element = element.Prev() {
+		if element.Value.(*fetchWaiters).count > next.Value.(*fetchWaiters).count {
+			next = element
+		}
+	}
+	return next
 }
 
 func (q *fetchQueue) removeWaiters(element *list.Element) {
@@ -95,7 +129,7 @@ func (s *State) scheduleFetchLocked() {
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
 		if q.isRunning = q.order.Len() > 0; q.isRunning {
-			q.removeWaiters(q.order.Back())
+			q.removeWaiters(q.selectNextFetch())
 			s.scheduleFetchLocked()
 		}
 	})

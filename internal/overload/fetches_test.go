@@ -49,3 +49,26 @@ func TestRefusingStorePacesFetchesOfReadsNewestFirst(t *testing.T) {
 		requireNoWait(PriorityRead)
 	})
 }
+
+func TestFetchWithMostWaitersIsFirstAndLoadedObjectReleasesItsWaiters(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := NewState(Environment{MaxLag: time.Second, AddJitter: addNoJitter, HasPeers: true})
+		for range storeSampleCount {
+			s.RecordStoreRefusal()
+		}
+		fetched := make(chan string, 5)
+		for _, name := range []string{"first", "popular", "popular", "loaded", "new"} {
+			go func() {
+				if s.WaitUntilFetchIsDue(WithPriority(t.Context(), PriorityRead), func() string { return name }) == nil {
+					fetched <- name
+				}
+			}()
+			synctest.Wait()
+		}
+		s.ReleaseFetchWaiters("loaded")
+		order, expected := []string{<-fetched, <-fetched, <-fetched, <-fetched, <-fetched}, []string{"first", "loaded", "popular", "popular", "new"}
+		if !slices.Equal(order, expected) {
+			t.Errorf("order=%q, expected %q", order, expected)
+		}
+	})
+}

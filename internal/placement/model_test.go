@@ -23,6 +23,7 @@ type fleetModel struct {
 	headMoveCount, replicaMoveCount int
 	// writeCount assignments with writtenSize bytes have been planned.
 	writeCount, writtenSize int
+	isStoreRefusing         bool
 }
 
 type modelMember struct {
@@ -113,6 +114,7 @@ func (f *fleetModel) runRounds(count int) {
 			}
 		}
 		snapshot := f.tracker.TakeSnapshot(observations, modelMinLag, f.now)
+		snapshot.IsStoreRefusing = f.isStoreRefusing
 		if next := PlanAssignment(f.table, f.getHealth, snapshot, true); next != nil {
 			f.writeCount, f.writtenSize = f.writeCount+1, f.writtenSize+len(EncodeAssignment(next))
 			f.tracker.RecordMoves(snapshot.ExplainMoves(f.table.Assignment, next), f.now)

@@ -78,7 +78,7 @@ func PlanAssignment(table *Table, getHealth HealthFunc, snapshot *Snapshot, mayB
 	p := newPlanner(table, snapshot)
 	p.reassignUnits(p.addUnits(snapshot, getHealth, mayBalance), getHealth)
 	if mayBalance {
-		p.balanceLoad()
+		p.balanceLoad(snapshot.IsStoreRefusing)
 	}
 	next := &Assignment{Version: table.Version + 1, Spares: p.selectSpares(), Drained: table.Drained}
 	if len(next.Drained) > len(p.workers)+maxAbsentDrainCount {
@@ -256,11 +256,14 @@ func (p *planner) findDestination(unit *plannedUnit, isEligible func(*worker) bo
 	return best
 }
 
-// balanceLoad moves units from the most loaded workers for which that is a gain.
-func (p *planner) balanceLoad() {
+// balanceLoad moves units from the most loaded workers for which that is a gain. With isStoreRefusing, one with spare CPU time keeps its units.
+func (p *planner) balanceLoad(isStoreRefusing bool) {
 	remainingCount := 1 + len(p.workers)/membersPerMove
 	p.sortCandidates()
 	for _, source := range slices.SortedStableFunc(slices.Values(p.workers), func(first, second *worker) int { return cmp.Compare(second.load, first.load) }) {
+		if isStoreRefusing && source.HasSpareCPU && !source.isDrained {
+			continue
+		}
 		for !source.hasMoved && (source.isDrained || (len(source.units) > 1 || source.IsSlowOwner || source.IsSlow || source.HasLateReads) && remainingCount > 0) {
 			unit, destination := p.selectMove(source)
 			if unit == nil {

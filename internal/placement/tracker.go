@@ -60,6 +60,9 @@ type Snapshot struct {
 	Staying map[uint64]bool
 	// HasNewSlowOwner means that a member has IsSlowOwner, and did not in the previous Snapshot.
 	HasNewSlowOwner bool
+	// IsStoreRefusing means that the store refuses the coordinator's requests. Heads then grow, which
+	// makes their owners lag, and the destination of a move would need further GETs to fill its cache.
+	IsStoreRefusing bool
 }
 
 func (s *Snapshot) findLoad(unit uint64) (load float64, isFound bool) {

@@ -17,6 +17,8 @@ const (
 	MaxHedgeDelay = 2 * time.Second
 	// OverdueHedgeDelayCount hedge delays without a reply count as a refusal. A congested object gets no hedge sooner.
 	OverdueHedgeDelayCount = 4
+	// MaxUrgentRetryCount retries fail once in a thousand times if the store admits a tenth of the GETs. Further ones have the usual backoff.
+	MaxUrgentRetryCount = 64
 )
 
 // MinGuessSampleCount is the count of requests from which GuessRoundTrip applies. The first includes a dial.

@@ -39,7 +39,7 @@ func (c *Client) EstimateWriteTime(name string, isCombined bool) time.Duration {
 // WaitUntilGetIsDue returns at once unless name is congested. GetObject calls it too. A
 // caller that shares one GET among its readers calls it first, so that more can join.
 func (c *Client) WaitUntilGetIsDue(ctx context.Context, name string) error {
-	if delay := c.Overload.Objects.GetDelay(name); delay > 0 {
+	if delay := c.Overload.Objects.GetDelay(name); delay > 0 && (!c.hasUrgentGets(ctx) || !c.Overload.IsStoreRefusing()) {
 		return background.SleepUnless(ctx, delay, c.Tasks.GetContext().Done())
 	}
 	return nil

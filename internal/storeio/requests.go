@@ -20,6 +20,7 @@ func (c *Client) GetObject(ctx context.Context, name string, cachedETag objectst
 		return objectstore.Object{}, &failure.ObjectError{Name: name, Err: err}
 	}
 	x := c.startExchange(ctx, name, c.getLatency.getHedgeDelay(0))
+	x.isUrgent = c.hasUrgentGets(ctx)
 	duplicateCount := c.getDuplicateCount(ctx)
 	if duplicateCount > 0 && !c.maySpeculate(name) {
 		duplicateCount = 0

@@ -92,7 +92,7 @@ func (c *Client) SwapObject(ctx context.Context, swap Swap) (current objectstore
 			if swap.DuplicatesGet && !isRefused && c.Settings.DuplicateDelay != 0 && c.maySpeculate(swap.Name) {
 				x.sendGet(swap.ExpectedETag)
 			}
-			isRefused, refusedAt = true, time.Now()
+			isRefused, refusedAt, x.isUrgent = true, time.Now(), c.hasUrgentGets(ctx)
 			refusedCount++
 			x.timer.Reset(c.getLatency.getHedgeDelay(0))
 			x.sendGet(swap.ExpectedETag)

@@ -11,6 +11,7 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/delivery/peer/slicing"
 	"github.com/nuvola-fleet/ledger/internal/format/codec"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
+	"github.com/nuvola-fleet/ledger/internal/storeio"
 )
 
 // Publisher sends replicas the changes of their slices, as the owner or the validator of a head.
@@ -124,7 +125,7 @@ func (p *Publisher) loadFollowedView(ctx context.Context, query *sliceQuery) (*s
 		}
 		return &servedView{servedRevision: served}, nil
 	}
-	stored, err := p.host.LoadStoredView(ctx, query.start, p.getFreshness(&headQuery{isStrong: query.isStrong, maxAge: query.maxAge}))
+	stored, err := p.host.LoadStoredView(storeio.WithUrgentGets(ctx), query.start, p.getFreshness(&headQuery{isStrong: query.isStrong, maxAge: query.maxAge}))
 	if err != nil {
 		return nil, err
 	}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"time"
 
+	"github.com/nuvola-fleet/ledger/internal/base/background"
 	"github.com/nuvola-fleet/ledger/internal/base/telemetry"
 	"github.com/nuvola-fleet/ledger/internal/delivery"
 	"github.com/nuvola-fleet/ledger/internal/policy"
@@ -56,13 +57,29 @@ func (h storedHead) GetFetchInterval(outstandingCount int) (interval time.Durati
 		if cached := h.GetView(h.start); cached != nil && cached.Load.SlotCount > 0 { // Each GET of a busy head downloads it.
 			interval = max(interval, policy.GetHeadHedgeInterval(cached.MemorySize, 1))
 		}
+		if cached := h.GetView(h.start); cached != nil && cached.Load.IsCoarse {
+			interval = max(interval, h.store.Overload.GetConfirmationInterval())
+		}
 	}
 	maxCount := int(delivery.MaxFetchCount * h.store.GetSpareShare())
 	return interval, outstandingCount > 0 && (outstandingCount >= maxCount || h.store.Overload.IsFallingBack() || h.store.IsCongested(h.GetName(h.start)))
 }
 
+// waitUntilConfirmationIsDue spaces a GET from the last answered request, as GetFetchInterval does from an unanswered one.
+func (h storedHead) waitUntilConfirmationIsDue(ctx context.Context) error {
+	if cached := h.GetView(h.start); cached != nil && cached.Load.IsCoarse {
+		if delay := h.store.Overload.GetConfirmationInterval() - time.Since(cached.RequestedAt); delay > 0 {
+			return background.SleepUnless(ctx, delay, h.store.Tasks.GetContext().Done())
+		}
+	}
+	return nil
+}
+
 func (h storedHead) FetchView(ctx context.Context, beginRequest func() (uint64, time.Time)) error {
 	start, name := h.start, h.GetName(h.start)
+	if err := h.waitUntilConfirmationIsDue(ctx); err != nil {
+		return err
+	}
 	if err := h.store.WaitUntilGetIsDue(ctx, name); err != nil {
 		return err
 	}

@@ -32,8 +32,13 @@ func (nopObserver) NoticeCachedView(*delivery.View)       {}
 func openTestHeads(t *testing.T) (*Heads, *faultstore.Store) {
 	t.Helper()
 	store := faultstore.NewStore(memstore.NewStore(), faultstore.Profile{MinLatency: testLatency, MaxLatency: testLatency}, 1)
+	return openHeadsWithSettings(t, store, config.NewConfig()), store
+}
+
+func openHeadsWithSettings(t *testing.T, store *faultstore.Store, settings *config.Config) *Heads {
+	t.Helper()
 	t.Cleanup(store.Close)
-	client, err := storeio.NewClient(store, config.NewConfig())
+	client, err := storeio.NewClient(store, settings)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -46,7 +51,7 @@ func openTestHeads(t *testing.T) (*Heads, *faultstore.Store) {
 	if _, err := heads.LoadView(t.Context(), keyrange.UserNamespace, delivery.Freshness{}); err != nil {
 		t.Fatal(err)
 	}
-	return heads, store
+	return heads
 }
 
 // readForOneSecond starts a read of one head every millisecond. It returns the count of GETs and of failed reads.
@@ -151,6 +156,23 @@ func TestMemberSpacesOverlappingGetsOfLargeBusyHead(t *testing.T) {
 		heads.store.Settings.Peers = memnet.NewNetwork(1, memnet.Conditions{}).AddNode()
 		view := heads.GetView(keyrange.UserNamespace)
 		view.MemorySize, view.Load.SlotCount = 1<<20, 1
+		if getCount, failureCount := readForOneSecond(t, heads, store, time.Second); getCount > maxGetCount || failureCount > 0 {
+			t.Errorf("getCount=%d failureCount=%d, expected at most %d and 0", getCount, failureCount, maxGetCount)
+		}
+	})
+}
+
+func TestMemberSpacesGetsOfBusyHeadWhileStoreRefuses(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const maxGetCount = 6
+		store := faultstore.NewStore(memstore.NewStore(), faultstore.Profile{MinLatency: testLatency, MaxLatency: testLatency}, 1)
+		settings := config.NewConfig()
+		settings.Peers = memnet.NewNetwork(1, memnet.Conditions{}).AddNode()
+		heads := openHeadsWithSettings(t, store, settings)
+		heads.GetView(keyrange.UserNamespace).Load.IsCoarse = true
+		for range 64 {
+			heads.store.Overload.RecordStoreRefusal()
+		}
 		if getCount, failureCount := readForOneSecond(t, heads, store, time.Second); getCount > maxGetCount || failureCount > 0 {
 			t.Errorf("getCount=%d failureCount=%d, expected at most %d and 0", getCount, failureCount, maxGetCount)
 		}

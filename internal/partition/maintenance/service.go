@@ -97,6 +97,8 @@ func (s *Service) StartMaintenance(view *View) {
 		defer endTask()
 		if view.Load.Group != 0 { // Until it ends, each of the head's many readers downloads more.
 			ctx = storeio.WithSharedRequests(ctx)
+		} else if view.Load.IsCoarse && view.Load.OwnerScore > 0 { // Until it ends, the head grows.
+			ctx = storeio.WithUrgentGets(ctx)
 		}
 		if len(view.GetUncreatedLinks()) > 0 {
 			return s.FinishSplit(ctx, view)

@@ -33,6 +33,8 @@ const (
 	maxFetchSize = 2 * maxReadAheadSize
 	// fetchBudgetTimeout is the age from which a fetch does not count towards maxFetchSize, so that stalled GETs do not block all others.
 	fetchBudgetTimeout = policy.Timeout(2 * time.Second)
+	// The reads of one nodeRequestPeriod share a peer call. The count of waiting calls so shows the peer which nodes are popular.
+	nodeRequestPeriod = 200 * time.Millisecond
 )
 
 // Store reads, writes and reclaims nodes and external values. It is the tree.Source of an instance.
@@ -57,6 +59,8 @@ type Store struct {
 type nodeRequest struct {
 	id     tree.ObjectID
 	isRead bool
+	// period is the index of a nodeRequestPeriod for the peer call of a read, and otherwise 0.
+	period int64
 }
 
 type cachedNode struct {
@@ -106,7 +110,11 @@ func (o *Store) GetNode(ctx context.Context, id tree.ObjectID) (*tree.Node, erro
 	}
 	defer telemetry.GetOpenStep(ctx).BeginStep(telemetry.StepReadNode, "").EndStep()
 	if priority := overload.GetPriority(ctx); o.RequestNode != nil && o.client.Overload.ShouldShareFetch(priority) {
-		if node, err := o.requests.ShareCall(ctx, nodeRequest{id, priority <= overload.PriorityRead}, func() (*tree.Node, error) { return o.requestNode(ctx, id) }); node != nil || err != nil {
+		request := nodeRequest{id: id, isRead: priority <= overload.PriorityRead}
+		if request.isRead {
+			request.period = int64(o.client.GetUptime() / nodeRequestPeriod)
+		}
+		if node, err := o.requests.ShareCall(ctx, request, func() (*tree.Node, error) { return o.requestNode(ctx, id) }); node != nil || err != nil {
 			return node, err
 		}
 	}
@@ -163,6 +171,9 @@ func (o *Store) fetchNode(ctx context.Context, id tree.ObjectID) (*tree.Node, er
 	defer release()
 	defer time.AfterFunc(o.client.GetDelay(fetchBudgetTimeout), release).Stop()
 	o.client.Telemetry.CountEvent(telemetry.CacheNodeMiss)
+	if priority := overload.GetPriority(ctx); priority < overload.PriorityMaintenance && o.client.Overload.MayRetryRefusal(priority) {
+		ctx = storeio.WithUrgentGets(ctx) // A commit waits for the node.
+	}
 	name := o.names.GetObjectName(id)
 	object, err := o.client.GetRequiredObject(ctx, name)
 	if err != nil {
@@ -173,6 +184,7 @@ func (o *Store) fetchNode(ctx context.Context, id tree.ObjectID) (*tree.Node, er
 		return nil, &failure.ObjectError{Name: name, Err: err}
 	}
 	o.storeNode(node, object.ETag)
+	o.client.Overload.ReleaseFetchWaiters(name)
 	return node, nil
 }
 

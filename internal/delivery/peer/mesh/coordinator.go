@@ -160,6 +160,7 @@ func (c *coordinator) takeSnapshot() *placement.Snapshot {
 	c.mutex.Lock()
 	snapshot := c.tracker.TakeSnapshot(c.table.observeWorkers(c.heardAt), c.Settings.MaxSchedulingDelay, time.Now())
 	c.mutex.Unlock()
+	snapshot.IsStoreRefusing = c.Overload.IsStoreRefusing()
 	assignedIDs, hasQuorum := c.getTable().ListMembers(), snapshot.HasQuorum()
 	for _, member := range snapshot.Members {
 		if _, isAssigned := slices.BinarySearch(assignedIDs, member.ID); isAssigned && !member.IsReporting && hasQuorum {
