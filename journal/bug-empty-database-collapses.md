@@ -30,12 +30,13 @@ The runs had debug output, and only the first completed its final check. None re
 | Code | Publishes answered | Lowest second | Unknown outcomes | Peak memory, MiB |
 | --- | --- | --- | --- | --- |
 | Before, 40 instances | 9% | 3 | 1,833 | 257 |
-| Before, alternating with the last row | 65%, 23% | 0, 1 | 107, 4,534 | 248, 255 |
+| Before, alternating with "All" | 65%, 23% | 0, 1 | 107, 4,534 | 248, 255 |
 | Only the limits | 41% | 201 | 72 | 232 |
 | All but the credit | 62% | 756 | 56 | 248 |
 | **All** | 64%, 79% | 1,929, 2,090 | 22, 17 | 236, 239 |
+| All, beside seven more busy processes | 39% | Not recorded | 38 | 238 |
 
-The runs of the last three rows reached 5,700 to 6,100 publishes in the 20th second. The changes have **not run at full size**.
+Apart from the last, the runs with a change reached 5,700 to 6,100 publishes in the 20th second. The changes have **not run at full size**.
 
 **A wrong guess.** Each commit moves most entries of the head to insert its own, so I expected that to be the owner's time. Merging the
 insertions of a batch made 1,000 commits on 20,000 entries take 22 ms instead of 100. But applying requests was 5% of the profile, so I did not keep it.
