@@ -238,7 +238,7 @@ func (q *cutSearch) runRound(ctx context.Context, spacing int) (*cut, error) {
 
 // startRound sends the samples of targets to q.replies, and then the end of the round.
 func (q *cutSearch) startRound(ctx context.Context, targets []target, freshness partition.Freshness) (round int) {
-	partitions := q.reader.Partitions
+	partitions, extents := q.reader.Partitions, slices.Clone(q.extents)
 	q.roundCount++
 	round = q.roundCount
 	sendReply := func(reply sampleReply) {
@@ -256,7 +256,7 @@ func (q *cutSearch) startRound(ctx context.Context, targets []target, freshness 
 		defer cancel()
 		defer context.AfterFunc(lifetime, cancel)()
 		err := background.RunParallel(ctx, len(targets), func(ctx context.Context, index int) error {
-			return targets[index].loadViews(ctx, partitions, freshness, func(view *partition.View) {
+			return targets[index].loadViews(ctx, partitions, extents, freshness, func(view *partition.View) {
 				q.queuedSampleCount.Add(1)
 				sendReply(sampleReply{sample: sample{view, partitions.GetSequence()}})
 			})
@@ -270,7 +270,9 @@ func (q *cutSearch) startRound(ctx context.Context, targets []target, freshness 
 }
 
 // loadViews passes the heads that own the keys of t to visit. The directory may lack a split.
-func (t target) loadViews(ctx context.Context, partitions *partition.Manager, freshness partition.Freshness, visit func(*partition.View)) (err error) {
+//
+// It may also list a merged head, as the first key of a page stays. A cut needs one sample with all intents in a head's part of extents.
+func (t target) loadViews(ctx context.Context, partitions *partition.Manager, extents keyrange.Set, freshness partition.Freshness, visit func(*partition.View)) (err error) {
 	rest := slices.Clone(t.keys)
 	for _, key := range t.statusKeys {
 		rest = append(rest, keyrange.ForKey(key))
@@ -285,7 +287,15 @@ func (t target) loadViews(ctx context.Context, partitions *partition.Manager, fr
 		if err != nil {
 			return err
 		}
-		if visit(view); view.Keys.End == "" {
+		visit(view)
+		if owned := extents.IntersectRange(view.Keys); slices.ContainsFunc(owned, func(keys keyrange.Range) bool { return !view.HasIntentsIn(keys) }) {
+			wider, err := partitions.LoadExtent(ctx, head.NewExtent(owned.GetSpan()), freshness)
+			if err != nil {
+				return err
+			}
+			visit(wider)
+		}
+		if view.Keys.End == "" {
 			break
 		}
 		rest = rest.IntersectRange(keyrange.Range{Start: view.Keys.End})
