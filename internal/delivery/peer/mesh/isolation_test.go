@@ -13,12 +13,14 @@ func TestRepeatedOutagesThatEndBeforeIsolationCountAsFlapping(t *testing.T) {
 	for name, test := range map[string]struct {
 		silence, replyDelay time.Duration
 		timeoutCount        int
+		hasReplierTimedOut  bool
 		expected            bool
 	}{
-		"own network":           {time.Second, minOutageTime / 2, policy.ProbedPeerCount, true},
-		"other members reply":   {minOutageTime / 10, minOutageTime / 2, policy.ProbedPeerCount, false},
-		"idle with a dead peer": {time.Second, minOutageTime / 2, 1, false},
-		"idle with a lost zone": {time.Second, time.Millisecond, policy.ProbedPeerCount, false},
+		"own network":                      {time.Second, minOutageTime / 2, policy.ProbedPeerCount, false, true},
+		"own network, reply to a new ping": {time.Second, time.Millisecond, policy.ProbedPeerCount, true, true},
+		"other members reply":              {minOutageTime / 10, minOutageTime / 2, policy.ProbedPeerCount, false, false},
+		"idle with a dead peer":            {time.Second, minOutageTime / 2, 1, false, false},
+		"idle with a lost zone":            {time.Second, time.Millisecond, policy.ProbedPeerCount, false, false},
 	} {
 		t.Run(name, func(t *testing.T) {
 			runFleet(t, 0, func(t *testing.T, f *testFleet) {
@@ -30,6 +32,9 @@ func TestRepeatedOutagesThatEndBeforeIsolationCountAsFlapping(t *testing.T) {
 					m.table.mutex.Lock()
 					for range test.timeoutCount {
 						m.table.recordTimeoutLocked()
+					}
+					if test.hasReplierTimedOut {
+						m.table.peers[1].unreachableAt = time.Now().Add(-2 * test.replyDelay)
 					}
 					m.table.mutex.Unlock()
 					if m.IsIsolated() {
