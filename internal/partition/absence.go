@@ -41,17 +41,15 @@ func (p Planner) FindAbsenceRevision(ctx context.Context, view *View, keys []str
 }
 
 // SearchAbsenceAtReplicas is the search of an owner for a caller that reaches no replica. Loading the leaves itself would delay its flushes.
-func (h routeHost) SearchAbsenceAtReplicas(ctx context.Context, view *View, commit *head.Request) uint64 {
-	var keys []string
-	for writes := commit.Writes; len(writes) > 0; writes = writes[head.CountWritesToKey(writes):] {
-		if writes[0].IsAbsenceCheck() {
-			keys = append(keys, writes[0].Key)
-		}
-	}
-	if len(keys) == 0 || !h.Planner.hasReplicas(view) {
+func (h routeHost) SearchAbsenceAtReplicas(ctx context.Context, view *View, keys []string) uint64 {
+	if !h.Planner.hasReplicas(view) {
 		return 0
 	}
 	return h.Planner.searchAbsence(ctx, view, keys)
+}
+
+func (routeHost) SearchAbsenceInView(ctx context.Context, view *View, nodes tree.Source, keys []string) uint64 {
+	return findAbsenceInView(ctx, view, nodes, keys)
 }
 
 func (p Planner) searchAbsence(ctx context.Context, view *View, keys []string) uint64 {
@@ -85,14 +83,22 @@ func (p Planner) findAbsenceInSlice(ctx context.Context, view *View, keys []stri
 		extent.BatchKeys = head.EncodeKeys(batch)
 	}
 	recent, err := p.manager.Peers.LoadPartialView(ctx, view.Keys.Start, Freshness{}, &extent)
-	if err != nil || !recent.IsActive() {
+	if err != nil {
+		return 0
+	}
+	return findAbsenceInView(ctx, recent, p.manager.Objects, keys)
+}
+
+// findAbsenceInView returns the revision of recent if none of keys has a value in it, or 0.
+func findAbsenceInView(ctx context.Context, recent *View, nodes tree.Source, keys []string) uint64 {
+	if !recent.IsActive() {
 		return 0
 	}
 	checkKey := func(ctx context.Context, index int) error {
 		if !recent.Keys.ContainsKey(keys[index]) {
 			return errAbsenceUnknown
 		}
-		entry, found, err := recent.FindVersion(ctx, p.manager.Objects, keys[index])
+		entry, found, err := recent.FindVersion(ctx, nodes, keys[index])
 		if found && !entry.IsTombstone() {
 			return errAbsenceUnknown
 		}

@@ -88,6 +88,15 @@ func GetOwnerStallTimeout(slotCount uint64) Timeout {
 	return minTimeout + (MailboxTimeout-minTimeout)*Timeout(min(max(slotCount, 1), MaxSlotCount)-1)/(MaxSlotCount-1)
 }
 
+// GetYieldTimeout returns how long a head must stay unchanged before its isolated owner writes it again, after others have added revisionCount
+// while it has yielded. A connected spare keeps writing, but begins with cold caches. If all peer traffic is cut, the spare stops once it is isolated too.
+func GetYieldTimeout(revisionCount uint64) Timeout {
+	if revisionCount < 2 {
+		return Timeout(SlotPollInterval)
+	}
+	return SlotMemory
+}
+
 // GetSlotPollInterval returns the time between an owner's reads of each of slotCount slots that are in use. A few senders
 // get a low latency. A whole fleet without peer traffic gets a bounded rate of GETs.
 func GetSlotPollInterval(slotCount uint64) Interval {

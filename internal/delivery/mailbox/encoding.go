@@ -80,22 +80,27 @@ func decodeSlot(body []byte) []postedCall {
 
 // encodeReplyObject needs a random nonce, so that the body does not repeat.
 func encodeReplyObject(o replyObject, nonce uint64) []byte {
-	var e codec.Encoder
+	return codec.UseScratchEncoder(func(e *codec.Encoder) []byte {
+		putReplyObject(e, o, nonce)
+		return codec.SealTransientEnvelope(codec.KindMailboxReplies, e.Bytes)
+	})
+}
+
+func putReplyObject(e *codec.Encoder, o replyObject, nonce uint64) {
 	e.PutUint(nonce)
 	e.PutUint(o.writtenAt)
 	e.PutUint(o.slotCount)
 	e.PutString(o.view)
-	codec.PutList(&e, o.replies, func(e *codec.Encoder, r reply) {
+	codec.PutList(e, o.replies, func(e *codec.Encoder, r reply) {
 		e.PutUint(r.id)
 		e.PutBool(r.isOverloaded)
 		e.PutString(r.payload)
 	})
 	if o.isGrouped {
 		e.PutInt(int64(o.callTime))
-		codec.PutList(&e, o.runningIDs, (*codec.Encoder).PutUint)
+		codec.PutList(e, o.runningIDs, (*codec.Encoder).PutUint)
 		e.PutBool(o.requestsSearches)
 	}
-	return codec.SealTransientEnvelope(codec.KindMailboxReplies, e.Bytes)
 }
 
 func decodeReplyObject(body []byte) replyObject {

@@ -1,6 +1,7 @@
 package outbox
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -26,6 +27,8 @@ type ownerRoute struct {
 	hasPosted bool
 	// shouldYield is that of NewOwnerRoute.
 	shouldYield func() bool
+	// yieldRevision is the first revision since this instance has last left the head to another writer, or 0.
+	yieldRevision uint64
 }
 
 type slotPosting struct {
@@ -44,21 +47,25 @@ func (r *ownerRoute) ReleaseRequest(p *delivery.Pending) { delete(r.postings, p)
 func (r *ownerRoute) DeliverRequests(ctx context.Context, view *delivery.View, requests []*delivery.Pending) ([]*delivery.Pending, error) {
 	if r.isWinningOwner(requests) {
 		clear(r.postings) // One posting from before it became the owner would otherwise divert all later requests.
+		r.yieldRevision = 0
 		return requests, nil
 	}
 	if view.Load.SlotCount == 0 || r.Settings.CombineRate == 0 || len(r.postings) == 0 && r.hasBecomeIdle(view) {
 		return requests, nil
 	}
 	isOwner, stallTimeout, roundTrip := r.host.IsActingOwner(r.start), policy.GetOwnerStallTimeout(view.Load.SlotCount), r.store.GetSlowRoundTrip()
-	if isOwner && r.shouldYield() { // A spare begins with cold caches.
-		stallTimeout = policy.SlotMemory
-	} else if isOwner { // It has lost races to a second owner, which may have given up the head since.
+	if isOwner { // It has lost races to a second owner, which may have given up the head since.
 		// The lag of this instance does not delay the revisions of the other, and nobody else would end the stall.
 		stallTimeout, roundTrip = policy.GetOwnerStallTimeout(1), overload.ExcludeLag(roundTrip, r.Overload.GetLag())
+		if r.shouldYield() {
+			r.yieldRevision = cmp.Or(r.yieldRevision, view.Revision)
+			stallTimeout = policy.GetYieldTimeout(view.Revision - min(r.yieldRevision, view.Revision))
+		}
 	}
 	if r.shouldBypass(view, requests, stallTimeout.GetDuration(roundTrip)) {
 		if isOwner {
 			clear(r.postings) // Its own revisions would count as progress of the other owner.
+			r.yieldRevision = 0
 		}
 		return requests, nil
 	}

@@ -22,23 +22,19 @@ func (o *Owner) applyMailboxCommit(ctx context.Context, view *delivery.View, f *
 		timer := time.AfterFunc(timeout, func() { _, _ = o.abortAttempt(ctx, view, attempt) })
 		defer timer.Stop()
 		var cancel context.CancelFunc
-		searchContext, cancel = context.WithTimeout(ctx, timeout/2)
+		searchContext, cancel = context.WithTimeout(ctx, timeout)
 		defer cancel()
 	}
 	if f.request.AbsenceRevision == 0 {
-		f.request.AbsenceRevision = o.host.SearchAbsenceAtReplicas(searchContext, view, f.request)
+		f.request.AbsenceRevision = o.searchAbsence(searchContext, view, f.request)
 	}
 	result, err := o.applyRequest(ctx, view, f)
 	if err != nil || result.Code == head.CodeDone || result.Code == head.CodeBlocked || result.Code == head.CodeUnsupported || !hasStatus(result.View, attempt) {
 		return result, err // The caller sends the Commit again.
 	}
-	decided := result
-	if result.Code != head.CodeBelowWatermark {
-		decided, err = o.abortAttempt(ctx, result.View, attempt)
-	}
-	if err == nil && hasStatus(decided.View, attempt) {
-		if status, err := decided.View.GetStatus(ctx, o.nodes, attempt); err == nil && !status.IsPresumed {
-			result.Status = status
+	if result.Code != head.CodeBelowWatermark { // serveRequest adds the status to that.
+		if decided, err := o.abortAttempt(ctx, result.View, attempt); err == nil {
+			result.Status = o.findStatus(ctx, decided.View, attempt)
 		}
 	}
 	return result, nil // Without a status, the caller decides the attempt.

@@ -17,12 +17,53 @@ import (
 
 // hasDividedSearches reports whether the trees of h exceed the cache. A member of version 0.5 would call the owner again for the rest of a path.
 func (p *Endpoint) hasDividedSearches(h *head.Contents) bool {
-	return h.HasFormat(codec.Format4) && h.GetTreeSize() >= uint64(p.Settings.CacheSize)
+	return h.HasFormat(codec.Format4) && p.exceedsCache(h)
+}
+
+func (p *Endpoint) exceedsCache(h *head.Contents) bool {
+	return h.GetTreeSize() >= uint64(p.Settings.CacheSize)
 }
 
 // SharesSearchWithOwner reports whether this instance searches for the inserted keys of a Commit to view's head through the mailbox.
 func (p *Endpoint) SharesSearchWithOwner(view *delivery.View) bool {
 	return p.needsMailbox(view.Keys.Start) && p.mailboxes.RequestsSearches(view.Keys.Start) && p.hasDividedSearches(view.Contents)
+}
+
+// maxOwnSearchCount bounds the searches for which an owner loads nodes at once. Each holds one node of up to a megabyte.
+const maxOwnSearchCount = 32
+
+// searchAbsence returns an AbsenceRevision for commit, a request from the mailbox of view's head, or 0. Without one, the
+// request would wait in the writer's queue for one revision per uncached level, and keep its whole path in memory meanwhile.
+func (o *Owner) searchAbsence(ctx context.Context, view *delivery.View, commit *head.Request) uint64 {
+	keys := listInsertedKeys(commit)
+	if len(keys) == 0 {
+		return 0
+	}
+	replicaContext, cancel := ctx, func() {}
+	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
+		replicaContext, cancel = context.WithTimeout(ctx, time.Until(deadline)/2)
+	}
+	defer cancel()
+	if revision := o.host.SearchAbsenceAtReplicas(replicaContext, view, keys); revision != 0 || !o.exceedsCache(view.Contents) {
+		return revision
+	}
+	if o.searches.Acquire(ctx, 1) != nil {
+		return 0
+	}
+	defer o.searches.Release(1)
+	if latest, err := o.host.LoadStoredView(ctx, view.Keys.Start, delivery.Freshness{}); err == nil {
+		view = latest // A flush may have replaced nodes during the wait.
+	}
+	return o.host.SearchAbsenceInView(ctx, view, popularNodes{o.nodes, &o.encoder.misses}, keys)
+}
+
+func listInsertedKeys(commit *head.Request) (keys []string) {
+	for writes := commit.Writes; len(writes) > 0; writes = writes[head.CountWritesToKey(writes):] {
+		if writes[0].IsAbsenceCheck() {
+			keys = append(keys, writes[0].Key)
+		}
+	}
+	return keys
 }
 
 // maxOwnSearchRate is the requests per second up to which an isolated owner searches for Commits itself, with a quarter of a core.
@@ -53,22 +94,41 @@ func (p *Endpoint) leavesNodesToCaller(ctx context.Context, h *head.Contents, ex
 
 // recentMisses has the nodes that reads have lacked in the current period of 250 ms. All callers would download a node that many paths share.
 type recentMisses struct {
-	mutex     sync.Mutex
-	ids       map[tree.ObjectID]struct{}
-	startedAt time.Time
+	mutex sync.Mutex
+	// isSelected has an entry for each of those nodes, and selectedCount are true.
+	isSelected    map[tree.ObjectID]bool
+	selectedCount int
+	startedAt     time.Time
 }
 
-// recordMiss reports whether another read has lacked the node id in this period.
-func (m *recentMisses) recordMiss(id tree.ObjectID) (isRepeated bool) {
-	const period = 250 * time.Millisecond
+// recordMiss reports whether the node id is among the first that two reads have lacked in this period. The reads of a busy head
+// meet by chance in most nodes of a level that exceeds the cache. Loading all of those would evict the nodes of the next flush.
+func (m *recentMisses) recordMiss(id tree.ObjectID) (isSelected bool) {
+	const period, maxSelectedCount = 250 * time.Millisecond, 5
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	if time.Since(m.startedAt) >= period {
-		m.ids, m.startedAt = map[tree.ObjectID]struct{}{}, time.Now()
+		m.isSelected, m.selectedCount, m.startedAt = map[tree.ObjectID]bool{}, 0, time.Now()
 	}
-	_, isRepeated = m.ids[id]
-	m.ids[id] = struct{}{}
-	return isRepeated
+	isSelected, isRepeated := m.isSelected[id]
+	if isRepeated && !isSelected && m.selectedCount < maxSelectedCount {
+		isSelected, m.selectedCount = true, m.selectedCount+1
+	}
+	m.isSelected[id] = isSelected
+	return isSelected
+}
+
+// popularNodes caches only the nodes that misses selects.
+type popularNodes struct {
+	Nodes
+	misses *recentMisses
+}
+
+func (n popularNodes) GetNode(ctx context.Context, id tree.ObjectID) (*tree.Node, error) {
+	if n.HasNode(id) || n.misses.recordMiss(id) {
+		return n.Nodes.GetNode(ctx, id)
+	}
+	return transientNodes{n.Nodes}.GetNode(ctx, id)
 }
 
 // readStoredNodes is a point read of the only key of o, which has no known entry.

@@ -7,6 +7,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/nuvola-fleet/ledger/internal/base/failure"
 	"github.com/nuvola-fleet/ledger/internal/base/keyed"
 	"github.com/nuvola-fleet/ledger/internal/base/telemetry"
@@ -27,6 +29,8 @@ type Owner struct {
 	reloadingHeads  sync.Map
 	turnWaiterCount atomic.Int64
 	busyHeads       keyed.Map[busyState]
+	// searches has one unit for each running searchAbsence that loads nodes.
+	searches *semaphore.Weighted
 	// forwardedAt is the uptime at which the last forwarded request arrived, or 0.
 	forwardedAt atomic.Int64
 }
@@ -72,7 +76,7 @@ func (o *Owner) loadOwnedView(ctx context.Context, query *headQuery) (*servedVie
 		return view, nil
 	}
 	view, err := o.host.ConfirmStoredView(ctx, query.start, o.getFreshness(query), func(cached *delivery.View) {
-		if len(o.sliceMaps.GetSliceMap(query.start).Slices) == 0 {
+		if len(o.sliceMaps.GetSliceMap(query.start).Slices) == 0 && !o.leavesNodesToCaller(ctx, cached.Contents, &query.extent) {
 			o.encoder.prefetchExtent(ctx, o.revisions.retainStoredView(cached), &query.extent, fragmentLimits{})
 		}
 	})

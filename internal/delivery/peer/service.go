@@ -14,6 +14,8 @@ import (
 	"github.com/cespare/xxhash/v2"
 	lru "github.com/hashicorp/golang-lru/v2"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/nuvola-fleet/ledger/internal/delivery"
 	"github.com/nuvola-fleet/ledger/internal/delivery/mailbox"
 	"github.com/nuvola-fleet/ledger/internal/delivery/peer/mesh"
@@ -67,8 +69,10 @@ type Host interface {
 	ConfirmStoredView(ctx context.Context, start string, freshness delivery.Freshness, prefetch func(cached *delivery.View)) (*delivery.View, error)
 	// LoadExtent returns a view of the head that owns the first key of extent.
 	LoadExtent(ctx context.Context, extent head.Extent, freshness delivery.Freshness) (*delivery.View, error)
-	// SearchAbsenceAtReplicas returns an AbsenceRevision for commit, a request to view's head, or 0.
-	SearchAbsenceAtReplicas(ctx context.Context, view *delivery.View, commit *head.Request) uint64
+	// SearchAbsenceAtReplicas returns an AbsenceRevision for a Commit to view's head that inserts keys, or 0. keys is not empty.
+	SearchAbsenceAtReplicas(ctx context.Context, view *delivery.View, keys []string) uint64
+	// SearchAbsenceInView is SearchAbsenceAtReplicas that reads view itself, from nodes.
+	SearchAbsenceInView(ctx context.Context, view *delivery.View, nodes tree.Source, keys []string) uint64
 	// NoticeReply reports a view from a peer, and the final statuses of some of its intents.
 	NoticeReply(view *delivery.View, statuses []head.Status)
 	// WaitForLayoutChange returns once the head with headHash is no longer reserved for a split or a merge, or ctx ends.
@@ -100,7 +104,7 @@ func NewService(store *storeio.Client, names storeio.Names, host Host, nodes Nod
 	replicas, subscriber := &replicaServer{Endpoint: endpoint, encoder: encoder, sliceMaps: sliceMaps}, newSubscriber(client)
 	s := &Service{
 		Client: client, SliceMaps: sliceMaps, Subscriber: subscriber, replicas: replicas,
-		Owner:     &Owner{Endpoint: endpoint, encoder: encoder, sliceMaps: sliceMaps},
+		Owner:     &Owner{Endpoint: endpoint, encoder: encoder, sliceMaps: sliceMaps, searches: semaphore.NewWeighted(maxOwnSearchCount)},
 		Publisher: &Publisher{Endpoint: endpoint, encoder: encoder, sliceMaps: sliceMaps, forwardedLoads: forwardedLoads{byStart: map[string][]slicing.Load{}}},
 		Notifier:  &Notifier{Endpoint: endpoint, encoder: encoder, replicas: replicas, sliceMaps: sliceMaps, slices: map[groupID]*watchedSlice{}},
 		WaitReads: &WaitReads{Endpoint: endpoint, client: client, sliceMaps: sliceMaps, subscriber: subscriber},

@@ -60,7 +60,7 @@ type fragmentLimits struct {
 	bounds keyrange.Range
 	// isCacheOnly is for the owner of a head that has replicas. It reads only single keys, and only in cached nodes.
 	isCacheOnly bool
-	// loadsPopularNodes exempts the nodes from isCacheOnly that another read has just lacked.
+	// loadsPopularNodes exempts the nodes from isCacheOnly that recentMisses selects.
 	loadsPopularNodes bool
 }
 

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/lab/scenario"
 	"github.com/nuvola-fleet/ledger/objectstore"
 )
@@ -36,4 +37,26 @@ func TestIsolatedOwnerStopsRacingItsSpare(t *testing.T) {
 		requireEqual(c.t, "PUTs of the head by the isolated owner", len(owner.GetRequests(matchHeadPut)), 1)
 		stopLoops()
 	}, withCombining, withFixedLayout)
+}
+
+// All members are isolated, so the spare has stopped after the PUT that has preceded the owner's.
+func TestIsolatedOwnerResumesAfterSingleLostRace(t *testing.T) {
+	runCutScenario(t, func(f *cutFleet) {
+		owner := f.findOwner(f.owner, "a")
+		stopLoops := f.startClosedLoops([]*member{owner}, 30, putValues("a/key=1"))
+		time.Sleep(time.Second)
+		suspended := owner.SuspendRequests(f.matchHead(scenario.MethodPut, "a"))
+		f.waitForMatch(suspended)
+		view := f.loadHead("a")
+		next := view.Head.MakeNextRevision() // It keeps the slots, as that of a second owner does.
+		_, err := f.operator.PutObject(f.t.Context(), f.getHeadName("a"), head.EncodeHead(next), view.ETag)
+		requireErrorIs(f.t, err, nil)
+		suspended.ReleaseRequests()
+		startedAt := time.Now()
+		for f.loadHead("a").Revision == next.Revision {
+			time.Sleep(time.Millisecond)
+		}
+		requireEqual(f.t, "has resumed within 1 s", time.Since(startedAt) < time.Second, true)
+		stopLoops()
+	})
 }

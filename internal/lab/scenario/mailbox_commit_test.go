@@ -84,3 +84,57 @@ func TestIsolatedCallerLoadsNodesThatItsOwnerLacks(t *testing.T) {
 		settings.CacheSize, settings.LeafSize, settings.NodeBufferSize, settings.MaxFanout, settings.MaxRootFanout = keyCount*len(value), 4096, 4096, 4, 2
 	})
 }
+
+// Each Commit needs another leaf. In the writer's queue, all would load and keep theirs at once.
+func TestOwnerBoundsNodeLoadsForCommitsFromMailbox(t *testing.T) {
+	const commitCount, keysPerCommit, maxLoadCount = 60, 5, 32
+	value := strings.Repeat("v", 1000)
+	runScenario(t, threePartitions, func(c *cluster) {
+		keys := formatKeys("a/%03d", (commitCount+2)*keysPerCommit) // The last leaves stay uncached.
+		c.operator.commitValues(makePairs(keys, value)...)
+		c.flushHead("a")
+		f := c.openCutFleet()
+		f.stopLoops()
+		owner := f.findOwner(f.owner, "a")
+		owner.ClearRequests()
+		suspended := owner.SuspendRequests(matchNodeGet)
+		var calls []*call
+		for index := range commitCount {
+			calls = append(calls, f.caller.startTransaction(insertValue(keys[index*keysPerCommit], "new")))
+		}
+		f.waitForMatch(suspended)
+		time.Sleep(time.Second)
+		names := map[string]struct{}{}
+		for _, request := range owner.GetRequests(matchNodeGet) {
+			names[request.Name] = struct{}{}
+		}
+		requireEqual(c.t, "nodes with a running GET", len(names), maxLoadCount)
+		suspended.ReleaseRequests()
+		for _, running := range calls {
+			_, err := running.waitForResult()
+			requireErrorIs(c.t, err, ledger.ErrKeyExists)
+		}
+
+		time.Sleep(2 * time.Second) // The published call time falls.
+		suspended = owner.SuspendRequests(matchNodeGet)
+		requireErrorIs(c.t, f.caller.commitWithTimeout(5*time.Second, insertValue(keys[len(keys)-1], "new")), ledger.ErrRetryable)
+		f.waitForMatch(suspended)
+		suspended.ReleaseRequests()
+	}, withCombining, withFixedLayout, func(settings *config.Config) {
+		settings.CacheSize, settings.LeafSize, settings.MaxRootFanout = commitCount*len(value), 4096, 256
+	})
+}
+
+// The owner would otherwise search for all Commits of the first seconds, which have the backlog of the cut too.
+func TestCallersSearchOnceMailboxOfBusyHeadOpens(t *testing.T) {
+	runScenario(t, threePartitions, func(c *cluster) {
+		f := &cutFleet{fleet: c.openFleet(4)}
+		f.owner, f.caller = f.selectRoles("a", "b")
+		stopLoops := c.startClosedLoops([]*member{f.caller}, 30, putValues("a/key=1"))
+		time.Sleep(3 * time.Second)
+		f.isolateMembers()
+		f.caller.commitValues("a/other=1")
+		requireEqual(c.t, "RequestsSearches", f.caller.getResolver().Partitions.Writers.Outboxes.Mailboxes.RequestsSearches(f.loadHead("a").Keys.Start), true)
+		stopLoops()
+	}, withCombining, func(settings *config.Config) { settings.TargetDemand, settings.MergeDelay = 2000, 0 })
+}

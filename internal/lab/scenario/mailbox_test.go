@@ -53,13 +53,17 @@ func (c *cluster) openCutFleet() *cutFleet {
 	}
 	f.caller.commitValues("a/warm=1", "b/warm=1")
 	time.Sleep(time.Second)
+	f.isolateMembers()
+	time.Sleep(time.Second)
+	f.caller.ClearRequests()
+	return f
+}
+
+func (f *cutFleet) isolateMembers() {
 	f.setCut(true)
 	for slices.ContainsFunc(f.members, func(m *member) bool { return !m.getMesh().IsIsolated() }) {
 		time.Sleep(scenario.RoundTrip)
 	}
-	time.Sleep(time.Second)
-	f.caller.ClearRequests()
-	return f
 }
 
 func (f *cutFleet) setCut(isCut bool) {
