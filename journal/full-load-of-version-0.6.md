@@ -68,3 +68,7 @@ One instance had 335 MiB before the first fault. The reports have only each proc
 - The model of the complete cut, now with CPU-bound owners, passed with 99.7%. It has hidden that collapse four times, and a pass there is no evidence.
 
 **For the next run.** Add the other clients only after the load has ended: one slow loader delayed both runs, by 3 and 8 minutes.
+
+## The third run
+
+**Questions.** Do the fixes of the empty database, of the bucket's limit and of the complete cut work at full size, and have they left the steady state and the zone's cut alone? Their models have passed wrongly before.
