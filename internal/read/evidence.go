@@ -99,6 +99,7 @@ func (e *evidence) addSample(added sample, sequence uint64) {
 			sentAt, receivedAt, isKnown = max(sentAt, other.view.Sequence), min(receivedAt, other.receivedAt), true
 		}
 	}
+	added.receivedAt = receivedAt // One round may replace all samples of a head that has several directory entries.
 	if len(earlier) >= maxSampleCount || e.isSparse && len(earlier) >= maxSparseSampleCount {
 		delete(e.intents, earlier[0].view)
 		earlier, e.sampleCount = slices.Delete(earlier, 0, 1), e.sampleCount-1

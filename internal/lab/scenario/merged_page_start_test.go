@@ -11,6 +11,12 @@ import (
 
 // The first key of a directory page stays after its head has been merged. The pending intents are on both sides of such a key.
 func TestSecondPassReadsHeadWithSeveralDirectoryEntries(t *testing.T) {
+	t.Run("dense", func(t *testing.T) { readHeadWithSeveralEntries(t, 100) })
+	t.Run("sparse", func(t *testing.T) { readHeadWithSeveralEntries(t, 1) })
+}
+
+func readHeadWithSeveralEntries(t *testing.T, maxDenseCutHeadCount int) {
+	t.Helper()
 	runScenario(t, []string{"b", "c", "d", "e", "f"}, func(c *cluster) {
 		for _, key := range []string{"b", "c", "d", "e"} {
 			c.mergeHead(key)
@@ -34,5 +40,7 @@ func TestSecondPassReadsHeadWithSeveralDirectoryEntries(t *testing.T) {
 			return err
 		}))
 		requireEqual(c.t, "runCount", runCount, 2)
-	}, withFixedLayout, func(settings *config.Config) { settings.DirectoryPageSize, settings.StoresBarriersAtOnce = 2, true })
+	}, withFixedLayout, func(settings *config.Config) {
+		settings.DirectoryPageSize, settings.StoresBarriersAtOnce, settings.MaxDenseCutHeadCount = 2, true, maxDenseCutHeadCount
+	})
 }
