@@ -21,7 +21,7 @@ The test's overload, in a build that makes the fault frequent: the spare ignores
 | Before | 37 | 260, 95, 11 |
 | Only the timeout | 38 | 100, 7, 5 |
 | Only the status | 37 | 61, 28, 27 |
-| Both | 37 | 14, 11, 11 |
+| Both | 161 | 46, 38, 20 |
 
 With only the spare patched, 49 runs before had 165, 23 and 22, and 211 runs with both fixes had 19, 14 and 14.
 In the six worst of those, every such Commit was sent under 400 ms before its deadline.

@@ -9,6 +9,7 @@ import (
 	"github.com/nuvola-fleet/ledger"
 	"github.com/nuvola-fleet/ledger/internal/base/config"
 	"github.com/nuvola-fleet/ledger/internal/lab/scenario"
+	"github.com/nuvola-fleet/ledger/internal/policy"
 )
 
 func matchNodeGet(request scenario.Request) bool {
@@ -133,8 +134,13 @@ func TestCallersSearchOnceMailboxOfBusyHeadOpens(t *testing.T) {
 		stopLoops := c.startClosedLoops([]*member{f.caller}, 30, putValues("a/key=1"))
 		time.Sleep(3 * time.Second)
 		f.isolateMembers()
+		mailboxes, start := f.caller.getResolver().Partitions.Writers.Outboxes.Mailboxes, f.loadHead("a").Keys.Start
+		// A commit that precedes the opening does not use the mailbox. The timeout ends before the owner has measured a rate there.
+		for deadline := time.Now().Add(1500 * time.Millisecond); !mailboxes.IsKnownOpen(start) && time.Now().Before(deadline); time.Sleep(scenario.RoundTrip) {
+			_, _ = mailboxes.LoadView(c.t.Context(), start, policy.SlotPollInterval) // The loop condition checks the result.
+		}
+		requireEqual(c.t, "RequestsSearches", mailboxes.RequestsSearches(start), true)
 		f.caller.commitValues("a/other=1")
-		requireEqual(c.t, "RequestsSearches", f.caller.getResolver().Partitions.Writers.Outboxes.Mailboxes.RequestsSearches(f.loadHead("a").Keys.Start), true)
 		stopLoops()
 	}, withCombining, func(settings *config.Config) { settings.TargetDemand, settings.MergeDelay = 2000, 0 })
 }
