@@ -70,7 +70,7 @@ The model is the command above with `-warm-up=12s` and `bucket-limit=0.115`. Eac
 | And the release of waiters | 1 | 99.99 | 835 | 97.9 | 177 | 83 | 52 |
 | **And the interval of a head's GETs** | 1; 2; 3 | 99.99; 99.98; 99.99 | 635; 916; 568 | 98.5; 98.6; 98.6 | 272; 274; 266 | 89; 86; 90 | 56; 56; 57 |
 
-In the expected failure, which starts cold, polls rise from 63–67% (3 runs) to 76–89% (21 runs), and every publish is answered as before. None of this has run on real machines.
+In the expected failure, which starts cold, polls rise from 63–67% (3 runs) to 76–89% (21 runs), and every publish is answered as before. [Real machines](full-load-of-version-0.6.md#the-third-run) then answered 99.996% of the publishes, 99.1% of the polls and 97% of the lookups.
 
 | Not kept | Result |
 | --- | --- |

@@ -36,7 +36,7 @@ The runs had debug output, and only the first completed its final check. None re
 | **All** | 64%, 79% | 1,929, 2,090 | 22, 17 | 236, 239 |
 | All, beside seven more busy processes | 39% | Not recorded | 38 | 238 |
 
-Apart from the last, the runs with a change reached 5,700 to 6,100 publishes in the 20th second. The changes have **not run at full size**.
+Apart from the last, the runs with a change reached 5,700 to 6,100 publishes in the 20th second. [At full size](full-load-of-version-0.6.md#the-third-run) the fleet recovered in 10 s, with a complete final check.
 
 **A wrong guess.** Each commit moves most entries of the head to insert its own, so I expected that to be the owner's time. Merging the
 insertions of a batch made 1,000 commits on 20,000 entries take 22 ms instead of 100. But applying requests was 5% of the profile, so I did not keep it.

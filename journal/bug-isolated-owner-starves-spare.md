@@ -64,7 +64,7 @@ Without load, 600 members move the heads of such a zone after 415 and 435 ms, ag
 - The traced unknown outcomes were Commits in a mailbox whose owner changed. The former owner ended their handlers without a reply, and no second posting arrived for 3 to 4 s.
 - The coordinator often moves a head from its spare to a quieter member within a second, so that it starts with cold caches twice.
 - A new owner still waits for the claim of a flush that the former one has not finished.
-- None of this has run on real machines.
+- [On real machines](full-load-of-version-0.6.md), the p99 of the other members exceeded 500 ms in some seconds of one run out of two.
 
 ## Cost
 

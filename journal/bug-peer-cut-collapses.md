@@ -1,6 +1,6 @@
 # Commits collapse at full load when the peer network is cut
 
-**Open until real machines confirm the fixes.** No answer was wrong, and no commit was lost. Version 0.6 has [a larger mailbox with admission](mailbox-capacity.md), and
+**Open for the last 1 to 2%, and on a saturated store.** At `d717700d`, [real machines](full-load-of-version-0.6.md#the-third-run) answered 98.1%. No answer was wrong, and no commit was lost. Version 0.6 has [a larger mailbox with admission](mailbox-capacity.md), and
 [members no longer race a live owner](bug-isolated-members-race-owner.md). With those, real machines answered 65% in the first fault, which led to [less work for the owners](mailbox-owner-load.md) and [fewer unknown outcomes](bug-mailbox-commits-stay-in-doubt.md).
 The rest of this page describes version 0.5, whose full load answered 37% in the first fault below, and 68% and 22% in the second.
 

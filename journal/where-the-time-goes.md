@@ -13,7 +13,7 @@ Machines' shares are means of `/proc/stat`, sampled every second in the second a
 | First read | 224 ms for the read alone: seven sequential GETs, each the first of four copies at 32 ms | p50 388 to 492; p99 642, 919, 845 | 154 ms to open and 282 to read | Not separated. The read's p99 is 570 ms, with the same seven round trips |
 | Machines | | | Clients: 20% computing, 24% kernel, 13% stolen, 43% idle, sending 5 to 7 MB/s. Storage nodes: 8%, 17%, 11% and 64%; 1% waiting for the disk | A tenth of the clients lost over 38% of their CPU time, and the worst 59 to 69% |
 
-The median is 1.6 times its limit, and the p99 2.0 to 2.4 times. **The requirement of 300 ms is missed in all three windows.**
+The median is 1.6 times its limit, and the p99 2.0 to 2.4 times. **The requirement of 300 ms is missed in all three windows.** Two windows at `d717700d`, on other machines with 15 and 17% stolen, had 338 and 347 ms, without version 0.5 beside them.
 
 ### Each change's gain
 
