@@ -80,7 +80,7 @@ The same sizes at `d717700d`, in format 4, with 15 to 17% stolen. Twenty loaders
 | None | `publish` p99 306; first read 1,368 | 338 and 347, with a p99.9 of 835 and 510; first read 1,253 and 915 | Missed. The machines differ, so a regression is neither shown nor excluded |
 | A third lose their peers | 99.99% at the others; 0.01% unknown | No publish fails at the others; 0.03% unknown. That third answers all from 10 s on | Met, except for a p99 of 799, 584 and 596 ms in three seconds after the fifth |
 | All peer traffic is cut | 52%; 10% unknown; 378 MiB | 98.1%, and 98.7% from 10 s on; 0.29% unknown; 238 MiB | **No collapse,** but 99% and 0.1% are missed. The remaining failures are not traced |
-| A new bucket's limit | 98.9% of the publishes, 93% of the polls, 76% of the lookups | 99.996%, 99.1%, 97.3%; 94% of the listings and 47% of the history reads. No failure from 4 s after it | Met for publishes and polls. The other reads need more nodes than the limit admits. The phase came first this time, on warmer caches |
+| A new bucket's limit | 98.9% of the publishes, 93% of the polls, 76% of the lookups | 99.996%, 99.1%, 97.3%; 94% of the listings and 47% of the history reads. No poll or publish failed from 4 s after it | Met for publishes and polls. The other reads need more nodes than the limit admits. The phase came first this time, on warmer caches |
 | 5% flap | 292 to 348 | 333 to 410; the flapping members answer all reads and 99.9% of their publishes | Met |
 | An empty database | 68% in the 40th second; 284 MiB | Recovered in 10 s; 230 MiB. 852 of 23,477 failures are unknown | Met, except for those unknown outcomes |
 | Restart of all instances | 16 s | 16 s; 239 MiB | Missed by 1 s |
