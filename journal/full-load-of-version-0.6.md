@@ -87,3 +87,7 @@ The same sizes at `d717700d`, in format 4, with 15 to 17% stolen. Twenty loaders
 | A storage node is killed, and replaced empty after 10 s | Not run | No failure in 25 s | Met. Version 0.5's late member did not recur, and its cause stays unknown |
 
 The complete cut and the empty database were reproduced on real processes of one machine before these fixes, and not only in the model. Both fixes then held at full size.
+
+**The model disagrees.** At `b0f496fd`, [the model of the complete cut](mailbox-capacity.md#results) answered 55% in one run, with 7% unknown, after 98.4% in a run with other flags. Its admission oscillated with a period of 8 s.
+Its heads made 27 revisions per second after the cut and 55 before, so two had probably merged as the cut began, as in 3 of 13 earlier runs. That is not traced, and `c997dd14` also raises the bytes from the store, which the model limits.
+An overloaded owner in a cut is therefore still not harmless. The full load stays just within the owners' capacity.
