@@ -223,3 +223,9 @@ These three tests of the earlier split triggers failed when they were ported to 
 | `TestReadOfBusyHeadsTakesShortLocks`, commit latency from 500 to 750 ms | Without any reader, the slowest commit takes 396 to 496 ms (40 runs). With 500 ms the test fails in 3 of 100 runs, and in 7 of 240 with its first workload. That bound measured the combiner, not the locks | The 500 ms apply to the lifetime of each stored lock. The commit latency keeps 750 ms, which is below the locks' expiry |
 | `TestStoreOnlyWriterDoesNotWaitForAbortedAttemptOfPeer`, from 2 to 3 round trips | While the owner defers the Resolve, the writer needs the head, the status and a PUT, in sequence. 2 fails in every run. Repeating the test showed a real fault: in 3 of 200 runs the Resolve left in its own PUT before the Commit was queued | Both are queued in one step. The test requires 3 while the intent exists, and 2 afterwards |
 | `TestResolvePassesTurnWithItsVersion`, replaced by a unit test | It no longer fails | Restored unchanged, beside the unit test |
+
+## A lease's mutation that survived a quarter of its runs
+
+`simulated-lease-misses-invalidation` survived 3 of 12 runs, and failed CI once. Every write of its script followed an isolation, which may revoke the leases, and then no invalidation is needed.
+The script now ends with writes beside connected holders. All four simulated lease mutations then failed 24 of 24 runs, and the test passed 96 of 96.
+Putting those writes before each isolation let another mutation survive 7 of 16 runs.

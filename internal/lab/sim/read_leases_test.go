@@ -35,15 +35,18 @@ func TestScriptedWriteBesideIsolatedLeaseHolders(t *testing.T) {
 			t.Error(err)
 		}
 	}
+	pollUntilLeased := func() {
+		for startedAt := time.Now(); time.Since(startedAt) < 8*leaseDuration; time.Sleep(pollInterval) {
+			s.getProcess(r.IntN(s.instanceCount)).pollKey(ctx, "polled")
+		}
+	}
 	synctest.Test(t, func(*testing.T) {
 		s.runPhases(func() {
 			s.waitUntilJoined()
 			putKey(s.getProcess(0))
 			// An isolation moves the member's roles, so each member is isolated in several rounds, with each writer.
 			for round := range s.instanceCount * s.instanceCount {
-				for startedAt := time.Now(); time.Since(startedAt) < 8*leaseDuration; time.Sleep(pollInterval) {
-					s.getProcess(r.IntN(s.instanceCount)).pollKey(ctx, "polled")
-				}
+				pollUntilLeased()
 				isolated := s.getProcess(round % s.instanceCount)
 				isolated.node.SetCut(true, true)
 				var writer sync.WaitGroup
@@ -55,6 +58,14 @@ func TestScriptedWriteBesideIsolatedLeaseHolders(t *testing.T) {
 				writer.Wait()
 				isolated.pollKey(ctx, "polled")
 				isolated.node.SetCut(false, false)
+			}
+			// An isolation may revoke all leases, so only a write without one is certain to need an invalidation.
+			for writerIndex := range s.instanceCount {
+				pollUntilLeased()
+				putKey(s.getProcess(writerIndex))
+				for index := range s.instanceCount {
+					s.getProcess(index).pollKey(ctx, "polled")
+				}
 			}
 		}, func(*process) {})
 	})
