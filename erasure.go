@@ -17,7 +17,8 @@ import (
 //
 // It is a job, so it requires WithJobID. It deletes key at the start of that job, and keeps all later values.
 //
-// It blocks no other call. It takes at least a few seconds, and can take minutes: it rewrites the history of key, and
+// No read or commit waits for it. It stops the unfinished imports and restores of key, and ends the feeds that have yet to
+// deliver a version of key. It takes at least a few seconds, and can take minutes: it rewrites the history of key, and
 // waits for a backup or export that erasures keep overtaking, or for a minute after such a process was killed.
 // ErrVersionedBucket means that it is complete, except
 // for the old object versions that the store keeps. After any other error, or a crash, repeat it with the same job ID.
@@ -49,7 +50,7 @@ func (db *DB) runErasure(ctx context.Context, keys keyrange.Range, kind jobs.Kin
 // EraseRange is EraseKey for all of keys and the idempotency records among them. It destroys the keys too,
 // so their histories start with RemovalGap, and every read of the range at an earlier timestamp gives
 // ErrHistoryUnavailable. The deletion is atomic up to 64 partitions: see ErrConcurrentWrite for more. It reads the head of every partition of the database.
-// The bounds of keys stay, and so does the prefix of a key at which a partition was split, because that names an object.
+// The bounds of keys stay. So does a hash of the start key of a partition that version 0.4 or a bulk load of version 0.5 created.
 func (db *DB) EraseRange(ctx context.Context, keys KeyRange, options ...JobOption) error {
 	internalKeys, err := keys.importRange()
 	if err != nil {

@@ -40,7 +40,8 @@ var (
 	ErrCorrupt = failure.ErrCorrupt
 	// ErrNewerFormat means that a later release wrote an object. The message names it.
 	ErrNewerFormat = failure.ErrNewerFormat
-	// ErrUpgradePending means that the database has an earlier storage format. It accepts writes after admin.FinalizeUpgrade.
+	// ErrUpgradePending means that the database has an earlier storage format than the call needs: any write in format 1,
+	// and jobs, counts, schema versions and standbys in format 2. The call works after admin.FinalizeUpgrade.
 	ErrUpgradePending = failure.ErrUpgradePending
 	// ErrInvalidArgument means that a key, query, cursor, token or option is invalid.
 	ErrInvalidArgument = failure.ErrInvalidArgument

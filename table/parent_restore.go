@@ -27,7 +27,7 @@ type RestoreOptions struct {
 
 // RestoreParent gives the records, events and counters of parent the values that they had at timestamp, as new versions, and deletes
 // the later ones. No history is lost, so another restore undoes it. It leaves a record as it is if the value of that time has been
-// erased or has expired. Idempotency records stay, and those that DeleteParent has deleted since return. Its cost follows the changes since timestamp.
+// erased or has expired. Idempotency records stay, and those that DeleteParent of version 0.3 or earlier has deleted since return. Its cost follows the changes since timestamp.
 //
 // It checks all changes before it starts a job. A unique value that another record now has gives a *UniquenessError. The job
 // takes several transactions, each of which leaves the indexes exact. It never replaces a commit that follows its start, and
