@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/nuvola-fleet/ledger/internal/base/background"
+	"github.com/nuvola-fleet/ledger/internal/base/failure"
 	"github.com/nuvola-fleet/ledger/internal/base/telemetry"
 	"github.com/nuvola-fleet/ledger/internal/delivery/peer"
 	"github.com/nuvola-fleet/ledger/internal/partition"
@@ -215,5 +216,5 @@ func (r *Reporter) storeReport(ctx context.Context, report *Report, viewers []su
 			return err
 		}
 	}
-	return fmt.Errorf("%d of the %d report slots were tried, and all are in use", maxClaimCount, slotCount)
+	return failure.MarkLoggable(fmt.Errorf("%d of the %d report slots were tried, and all are in use", maxClaimCount, slotCount))
 }

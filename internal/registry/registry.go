@@ -9,10 +9,10 @@ import (
 	"bytes"
 	"context"
 	"errors"
-	"fmt"
 	"time"
 
 	"github.com/nuvola-fleet/ledger/internal/base/background"
+	"github.com/nuvola-fleet/ledger/internal/base/failure"
 	"github.com/nuvola-fleet/ledger/internal/policy"
 	"github.com/nuvola-fleet/ledger/internal/storeio"
 	"github.com/nuvola-fleet/ledger/objectstore"
@@ -64,7 +64,7 @@ func (r Registry) readState(ctx context.Context) (*state, objectstore.ETag, erro
 	}
 	current, err := decodeState(object.Body)
 	if err != nil {
-		err = fmt.Errorf("object %q: %w", r.name, err)
+		err = &failure.ObjectError{Name: r.name, Err: err}
 	}
 	return current, object.ETag, err
 }

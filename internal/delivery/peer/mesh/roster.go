@@ -4,9 +4,9 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"slices"
 
+	"github.com/nuvola-fleet/ledger/internal/base/failure"
 	"github.com/nuvola-fleet/ledger/internal/base/transport"
 	"github.com/nuvola-fleet/ledger/internal/format/codec"
 	"github.com/nuvola-fleet/ledger/internal/placement"
@@ -46,7 +46,7 @@ func ListMembers(ctx context.Context, store *storeio.Client, names storeio.Names
 	}
 	decoded, err := decodeRoster(object.Body)
 	if err != nil {
-		return nil, fmt.Errorf("object %s: %w", names.GetRosterName(), err)
+		return nil, &failure.ObjectError{Name: names.GetRosterName(), Err: err}
 	}
 	return decoded.members, nil
 }

@@ -3,13 +3,13 @@ package mesh
 import (
 	"context"
 	"errors"
-	"fmt"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/nuvola-fleet/ledger/internal/base/background"
+	"github.com/nuvola-fleet/ledger/internal/base/failure"
 	"github.com/nuvola-fleet/ledger/internal/base/transport"
 	"github.com/nuvola-fleet/ledger/internal/overload"
 	"github.com/nuvola-fleet/ledger/internal/placement"
@@ -66,7 +66,7 @@ func (t *peerTable) installRoster(base *view, object objectstore.Object) (err er
 	decoded := &roster{}
 	if object.ETag != objectstore.NoETag {
 		if decoded, err = decodeRoster(object.Body); err != nil {
-			return fmt.Errorf("object %s: %w", t.names.GetRosterName(), err)
+			return &failure.ObjectError{Name: t.names.GetRosterName(), Err: err}
 		}
 	}
 	next := &view{
