@@ -101,11 +101,7 @@ func (r Request) createJob(ctx context.Context, e *engine.Engine) (job *Job, err
 	var firstBatch func(*Batch) error
 	if r.PrepareStart != nil {
 		if firstBatch, err = r.PrepareStart(ctx); err != nil {
-			// The check may have failed on the writes of a repetition.
-			if job, loadErr := LoadJob(ctx, e, r.ID); loadErr == nil {
-				return job, nil
-			}
-			return nil, err
+			return r.resolveRefusal(ctx, e, err)
 		}
 	}
 	minCutoff, err := loadMaxCommitTimestamp(ctx, e, r.Scope)
@@ -126,10 +122,24 @@ func (r Request) createJob(ctx context.Context, e *engine.Engine) (job *Job, err
 		}
 		return firstBatch(&Batch{run, job})
 	})
-	if err == nil && job.Cutoff == 0 {
+	if err != nil {
+		return r.resolveRefusal(ctx, e, err)
+	}
+	if job.Cutoff == 0 {
 		job.Cutoff, job.UpdateTimestamp = commit.Timestamp, commit.Timestamp
 	}
-	return job, err
+	return job, nil
+}
+
+// resolveRefusal returns the job of r if a repetition has started it, and otherwise err. PrepareStart and its
+// firstBatch may have failed on the writes of that repetition, because they also read outside the transaction.
+func (r Request) resolveRefusal(ctx context.Context, e *engine.Engine, err error) (*Job, error) {
+	if !errors.Is(err, failure.ErrRetryable) && !errors.Is(err, failure.ErrUnknownOutcome) {
+		if job, loadErr := LoadJob(ctx, e, r.ID); loadErr == nil {
+			return job, nil
+		}
+	}
+	return nil, err
 }
 
 // keepsJob reports whether earlier, an overlapping import or restore, continues beside the job of r.
