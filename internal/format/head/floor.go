@@ -20,6 +20,9 @@ type HistoryFloor struct {
 	Removal   Removal
 	// Revision is the highest of a removed version. StatusBound is above the base revision of every removed commit record.
 	Revision, StatusBound uint64
+	// Scope is what Keys of a trimmed floor was before a merge restricted it, or zero. It limits eraseFloorBound,
+	// and has no effect on reads. Only a head in format 4 stores it, because no copy has the start key of an absorbed head.
+	Scope keyrange.Range
 }
 
 // loadPattern marks the floor of NewLoadFloor. Without an Infix, it selects every key.
@@ -106,6 +109,9 @@ func (floors HistoryFloors) restrictTrimmedFloors(keys keyrange.Range, neighborF
 	for _, floor := range floors {
 		isImplied := slices.ContainsFunc(neighborFloors, func(other HistoryFloor) bool { return other.ImpliesFloor(floor) })
 		if floor.Removal.IsCollectionWide() && !isImplied && floor.Keys.OverlapsRange(keys) {
+			if floor.Removal == RemovalTrimmed && !keys.ContainsRange(floor.Keys) {
+				floor.Scope = cmp.Or(floor.Scope, floor.Keys)
+			}
 			floor.Keys = floor.Keys.IntersectRange(keys)
 		}
 		restricted = append(restricted, floor)
@@ -186,19 +192,32 @@ func (h *Head) RaiseHistoryFloors(floors HistoryFloors) {
 	h.Clock = max(h.Clock, h.MaxCommitTimestamp)
 }
 
-func putHistoryFloor(e *codec.Encoder, floor HistoryFloor) {
+// scopeBit, in the stored Removal of a floor, says that its Scope follows.
+const scopeBit StoredRemoval = 1 << 7
+
+func putHistoryFloor(e *codec.Encoder, floor HistoryFloor, includesScope bool) {
 	removal, pattern := EncodeRemoval(floor.Removal, floor.Pattern)
+	if includesScope && floor.Scope != (keyrange.Range{}) {
+		removal |= scopeBit
+	}
 	e.PutRange(floor.Keys)
 	PutPattern(e, pattern)
 	e.PutUint(floor.Timestamp)
 	e.PutByte(byte(removal))
 	e.PutUint(floor.Revision)
-	e.PutUint(floor.StatusBound)
+	if e.PutUint(floor.StatusBound); removal&scopeBit != 0 {
+		e.PutRange(floor.Scope)
+	}
 }
 
 func getHistoryFloor(d *codec.Decoder) HistoryFloor {
 	floor := HistoryFloor{Keys: d.GetRange(), Pattern: GetPattern(d), Timestamp: d.GetUint()}
-	floor.Removal, floor.Pattern = DecodeRemoval(StoredRemoval(d.GetByte()), floor.Pattern, floor.Keys)
-	floor.Revision, floor.StatusBound = d.GetUint(), d.GetUint()
+	removal := StoredRemoval(d.GetByte())
+	floor.Removal, floor.Pattern = DecodeRemoval(removal&^scopeBit, floor.Pattern, floor.Keys)
+	if floor.Revision, floor.StatusBound = d.GetUint(), d.GetUint(); removal&scopeBit != 0 {
+		if floor.Scope = d.GetRange(); !floor.Scope.ContainsRange(floor.Keys) {
+			d.RecordError("a history floor exceeds its scope")
+		}
+	}
 	return floor
 }

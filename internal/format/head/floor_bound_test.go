@@ -1,26 +1,46 @@
 package head
 
 import (
+	"slices"
 	"testing"
 
+	"github.com/nuvola-fleet/ledger/internal/format/codec"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
-	"github.com/nuvola-fleet/ledger/internal/lab/knownbug"
 )
 
 func TestErasedStartKeyKeepsTrimmedFloorWithinItsScope(t *testing.T) {
-	bug := knownbug.ExpectFailure(t, "erased-start-widens-trimmed-floor")
-	const boundary, timestamp = "kkey/06", 100
-	trimmed := HistoryFloors{{Keys: keyrange.Range{Start: "kkey/00", End: "kkey/07"}, Timestamp: timestamp, Removal: RemovalTrimmed}}
-	h := &Head{Contents: Contents{HistoryFloors: mergeFloors(trimmed, nil, boundary)}}
-	getMinTimestamp := func(key string) uint64 { return h.HistoryFloors.GetMinTimestamp(keyrange.ForKey(key), FloorFilter{}) }
-	if actual := getMinTimestamp("kkey/08"); actual != 0 {
-		t.Fatalf("floor outside the scope after the merge = %d, expected 0", actual)
-	}
-	h.EraseStarts([]ErasedStart{{Key: boundary, Parent: "k", Next: "l"}}, 0)
-	if actual := getMinTimestamp("kkey/05"); actual != timestamp {
-		t.Fatalf("floor of a trimmed key = %d, expected %d", actual, timestamp)
-	}
-	if actual := getMinTimestamp("kkey/08"); actual != 0 {
-		bug.Errorf("floor outside the scope after the erasure = %d, expected 0", actual)
+	const timestamp = 100
+	scope := keyrange.Range{Start: "kkey/01", End: "kkey/07"}
+	trimmed := HistoryFloors{{Keys: scope, Timestamp: timestamp, Removal: RemovalTrimmed}}
+	for name, test := range map[string]struct {
+		floors                HistoryFloors
+		erasedKey, trimmedKey string
+		formatVersion         int
+		expectedKeys          keyrange.Range
+	}{
+		"lower side": {mergeFloors(trimmed, nil, "kkey/06"), "kkey/06", "kkey/05", codec.Format4, scope},
+		"upper side": {mergeFloors(nil, trimmed, "kkey/06"), "kkey/06", "kkey/06", codec.Format4, scope},
+		"two merges": {
+			mergeFloors(nil, mergeFloors(trimmed, nil, "kkey/06"), "kkey/03"), "kkey/06", "kkey/05", codec.Format4, keyrange.Range{Start: "kkey/03", End: scope.End},
+		},
+		"bound of the scope": {mergeFloors(trimmed, nil, "kkey/06"), scope.End, "kkey/05", codec.Format4, keyrange.Range{Start: scope.Start, End: "kkey/06"}},
+		"format 3":           {mergeFloors(trimmed, nil, "kkey/06"), "kkey/06", "kkey/05", codec.Format3, keyrange.Range{Start: scope.Start, End: "kkez"}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			h, _, err := DecodeHead("k", EncodeHead(&Head{Contents: Contents{FormatVersion: test.formatVersion, Keys: keyrange.ForPrefix("k"), HistoryFloors: test.floors}}))
+			if err != nil {
+				t.Fatal(err)
+			}
+			if actual := h.HistoryFloors.GetMinTimestamp(keyrange.ForKey("kkey/08"), FloorFilter{}); actual != 0 {
+				t.Fatalf("floor outside the scope after the merge = %d, expected 0", actual)
+			}
+			h.EraseStarts([]ErasedStart{{Key: test.erasedKey, Parent: "k", Next: "l"}}, 0)
+			if actual := h.HistoryFloors.GetMinTimestamp(keyrange.ForKey(test.trimmedKey), FloorFilter{}); actual != timestamp {
+				t.Errorf("floor of trimmedKey = %d, expected %d", actual, timestamp)
+			}
+			if len(h.HistoryFloors) != 1 || h.HistoryFloors[0].Keys != test.expectedKeys || slices.Contains(h.ListFloorBounds(), test.erasedKey) {
+				t.Errorf("floors=%+v, expected one with the keys %+v and without the bound %q", h.HistoryFloors, test.expectedKeys, test.erasedKey)
+			}
+		})
 	}
 }

@@ -291,7 +291,7 @@ func getCompaction(d *codec.Decoder) Compaction {
 func putProgress(e *codec.Encoder, c Compaction) {
 	e.PutUint(c.PurgeNumber)
 	e.PutString(c.Cursor)
-	putHistoryFloor(e, c.Floor)
+	putHistoryFloor(e, c.Floor, false)
 	e.PutUint(c.MaxPurgedTimestamp)
 }
 
@@ -301,7 +301,7 @@ func getProgress(d *codec.Decoder) Compaction {
 
 // putRemovals appends the fields of h that concern removed versions.
 func (h *Head) putRemovals(e *codec.Encoder) {
-	codec.PutList(e, h.HistoryFloors, putHistoryFloor)
+	codec.PutList(e, h.HistoryFloors, func(e *codec.Encoder, floor HistoryFloor) { putHistoryFloor(e, floor, h.HasFormat(codec.Format4)) })
 	codec.PutList(e, h.RangeDeletions, putRangeDeletion)
 	codec.PutList(e, h.Purges, PutPurge)
 	e.PutUint(h.MaxPurgedTimestamp)

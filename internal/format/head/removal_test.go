@@ -23,7 +23,7 @@ func TestStoredFormKeepsEachRemoval(t *testing.T) {
 		{HistoryFloor{Keys: table, Removal: RemovalErased}, 2},
 	} {
 		var e codec.Encoder
-		putHistoryFloor(&e, test.floor)
+		putHistoryFloor(&e, test.floor, false)
 		PutPurge(&e, Purge{Scope: test.floor.Keys, Pattern: test.floor.Pattern, Removal: test.floor.Removal, OmitsFloor: true})
 		d := codec.NewDecoder(string(e.Bytes))
 		floor, purge := getHistoryFloor(d), GetPurge(d)

@@ -58,18 +58,28 @@ func (h *Contents) ListOtherStarts() []string {
 func (h *Contents) ListFloorBounds() (bounds []string) {
 	for _, floor := range h.HistoryFloors {
 		if floor.Removal.IsCollectionWide() {
-			bounds = append(bounds, floor.Keys.Start, floor.Keys.End)
+			bounds = append(bounds, floor.Keys.Start, floor.Keys.End, floor.Scope.Start, floor.Scope.End)
 		}
 	}
 	return bounds
 }
 
-// eraseFloorBound widens the floors of ListFloorBounds that start or end at key, to a prefix that identifies nobody.
+// eraseFloorBound replaces each of ListFloorBounds that is key, with the bound of a prefix that identifies nobody, or else with that of the floor's Scope.
 func (h *Head) eraseFloorBound(key string) {
-	floors, widened := slices.Clone(h.HistoryFloors), keyrange.ForPrefix(cutApplicationBytes(key[:len(key)-1], maxSharedElementSize))
-	for index, floor := range floors {
-		if floor.Removal.IsCollectionWide() && (floor.Keys.Start == key || floor.Keys.End == key) {
-			floors[index].Keys = floor.Keys.ExtendRange(widened)
+	floors, prefix := slices.Clone(h.HistoryFloors), keyrange.ForPrefix(cutApplicationBytes(key[:len(key)-1], maxSharedElementSize))
+	widenRange := func(keys keyrange.Range) keyrange.Range {
+		if keys.Start == key {
+			keys.Start = prefix.Start
+		}
+		if keys.End == key {
+			keys.End = prefix.End
+		}
+		return keys
+	}
+	for index := range floors {
+		if floor := &floors[index]; floor.Removal.IsCollectionWide() {
+			floor.Scope = widenRange(floor.Scope)
+			floor.Keys = widenRange(floor.Keys).IntersectRange(floor.Scope)
 		}
 	}
 	h.HistoryFloors = HistoryFloors(nil).AddFloors(floors...)
