@@ -97,29 +97,36 @@ func (c *committer) checkConflicts(ctx context.Context) (func(*jobs.Batch) error
 		return nil, nil
 	}
 	return nil, c.visitBatches(ctx, "records compared", func(ctx context.Context, records []tree.Entry, _ int64) error {
-		return c.engine.RunStep(ctx, importStepName, func(ctx context.Context) error {
-			reader := c.engine.GetReader()
-			keys := listKeys(records)
-			stored, err := reader.NewSession(reader.Partitions.RequireFresh(), tree.TransactionID{}).GetEntries(ctx, keys...)
-			if err != nil {
-				return err
-			}
-			check := keyCheck{states: make([]jobs.KeyState, len(keys))}
-			for index := range stored {
-				check.states[index].Stored = stored[index]
-			}
-			if _, _, err := check.selectWrites(records); err != nil {
-				return err
-			}
-			return c.engine.RunReadTransaction(ctx, read.Options{}, func(tx *engine.ReadTx) error {
-				holders, err := jobs.ReadHolders(tx.GetRun(), c.options.JobID, keys)
-				for _, ids := range holders {
-					for _, id := range ids {
-						c.holderIDs[id] = true
-					}
+		return read.RunInParts(records, read.DefaultValueBudget, func(records []tree.Entry, budget *read.ValueBudget) error {
+			return c.checkRecords(ctx, records, budget)
+		})
+	})
+}
+
+// checkRecords is checkConflicts for records, whose keys ascend.
+func (c *committer) checkRecords(ctx context.Context, records []tree.Entry, budget *read.ValueBudget) error {
+	return c.engine.RunStep(ctx, importStepName, func(ctx context.Context) error {
+		reader, keys := c.engine.GetReader(), listKeys(records)
+		reader.ValueBudget = budget
+		stored, err := reader.NewSession(reader.Partitions.RequireFresh(), tree.TransactionID{}).GetEntries(ctx, keys...)
+		if err != nil {
+			return err
+		}
+		check := keyCheck{states: make([]jobs.KeyState, len(keys))}
+		for index := range stored {
+			check.states[index].Stored = stored[index]
+		}
+		if _, _, err := check.selectWrites(records); err != nil {
+			return err
+		}
+		return c.engine.RunReadTransaction(ctx, read.Options{}, func(tx *engine.ReadTx) error {
+			holders, err := jobs.ReadHolders(tx.GetRun(), c.options.JobID, keys)
+			for _, ids := range holders {
+				for _, id := range ids {
+					c.holderIDs[id] = true
 				}
-				return err
-			})
+			}
+			return err
 		})
 	})
 }

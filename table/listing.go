@@ -188,7 +188,7 @@ func (l listing[K, V]) ListPage(ctx context.Context, db *ledger.DB, query Query,
 		readPage := func(r snapshotRead) error {
 			if r.isUnversioned() && !r.isCatalogCurrent {
 				if cursor == "" && r.options.AsOf == nil && query.Limit <= ledger.MaxPageSize {
-					page.Records, err = l.loadShortRange(ctx, e, query, min(cmp.Or(query.Limit, read.DefaultPageSize), maxShortRangeCount), options)
+					page.Records, err = l.loadShortRange(ctx, e, query, min(cmp.Or(query.Limit, read.DefaultPageSize), maxShortRangeCount), nil, options)
 					return err
 				}
 				return errUnversioned
@@ -252,7 +252,7 @@ func (l listing[K, V]) explainCursorMismatch(ctx context.Context, e *engine.Engi
 }
 
 // ScanRecords yields all of query from one snapshot, in bounded memory. An error ends it.
-// Without ledger.AsOf, a scan of more than 256 records of an index starts as ListPage does.
+// Without ledger.AsOf, a scan of more than 256 records or 16 MiB of an index starts as ListPage does.
 func (l listing[K, V]) ScanRecords(ctx context.Context, db *ledger.DB, query Query, options ...ledger.ReadOption) iter.Seq2[Record[K, V], error] {
 	e := engine.UnwrapHandle(db)
 	return engine.NewIterator(ctx, e, "scan", func(ctx context.Context, yield func(Record[K, V]) bool) error {
@@ -288,31 +288,35 @@ func (l listing[K, V]) ScanRecords(ctx context.Context, db *ledger.DB, query Que
 const maxShortRangeCount = 256
 
 // loadShortRange returns the records of query, whatever its Limit, or errUnversioned if there are more than maxCount.
-func (l listing[K, V]) loadShortRange(ctx context.Context, e *engine.Engine, query Query, maxCount int, options []ledger.ReadOption) ([]Record[K, V], error) {
+func (l listing[K, V]) loadShortRange(ctx context.Context, e *engine.Engine, query Query, maxCount int, budget *read.ValueBudget, options []ledger.ReadOption) ([]Record[K, V], error) {
 	query.Limit = maxCount + 1
-	records, err := l.loadPage(ctx, e, query, options)
+	records, err := l.loadPage(ctx, e, query, budget, options)
 	if err == nil && len(records) > maxCount {
 		return nil, errUnversioned
 	}
 	return records, err
 }
 
-// loadPage is LoadRange as a part of the caller's operation.
-func (l listing[K, V]) loadPage(ctx context.Context, e *engine.Engine, query Query, options []ledger.ReadOption) (records []Record[K, V], err error) {
+// loadPage is LoadRange as a part of the caller's operation. It returns errUnversioned if the values exceed budget, which may be nil.
+func (l listing[K, V]) loadPage(ctx context.Context, e *engine.Engine, query Query, budget *read.ValueBudget, options []ledger.ReadOption) (records []Record[K, V], err error) {
 	err = e.RunReadTransaction(ctx, read.BuildOptions(options), func(tx *engine.ReadTx) (err error) {
+		tx.GetSession().SetValueBudget(budget)
 		records, err = l.getPage(tx.GetRun(), query)
 		return err
 	})
+	if errors.Is(err, read.ErrValueBudgetExceeded) {
+		return nil, errUnversioned
+	}
 	return records, err
 }
 
-// scanInTransaction passes the records of query to yield, or returns errUnversioned if there are too many.
+// scanInTransaction passes the records of query to yield, or returns errUnversioned if they are too many or too large.
 func (l listing[K, V]) scanInTransaction(ctx context.Context, e *engine.Engine, query Query, options []ledger.ReadOption, yield func(Record[K, V]) bool) (err error) {
 	var records []Record[K, V]
-	if query.Limit > 0 && query.Limit <= maxShortRangeCount {
-		records, err = l.loadPage(ctx, e, query, options)
+	if budget := read.NewValueBudget(read.DefaultValueBudget); query.Limit > 0 && query.Limit <= maxShortRangeCount {
+		records, err = l.loadPage(ctx, e, query, budget, options)
 	} else {
-		records, err = l.loadShortRange(ctx, e, query, maxShortRangeCount, options)
+		records, err = l.loadShortRange(ctx, e, query, maxShortRangeCount, budget, options)
 	}
 	for _, record := range records {
 		if err != nil || !yield(record) {
@@ -334,7 +338,7 @@ func (r snapshotRead) visitRecords(ctx context.Context, e *engine.Engine, visit 
 	}
 	switch {
 	case r.index != nil:
-		return catalog.VisitIndex(ctx, e, r.scan, r.options, func(entries []tree.Entry) ([]tree.Entry, error) {
+		return catalog.VisitIndex(ctx, e, r.scan, r.options, func(ctx context.Context, entries []tree.Entry) ([]tree.Entry, error) {
 			return r.loadVersions(ctx, e, r.options.AsOf, entries)
 		}, visitPage)
 	case r.layout.IsContiguous(r.scan.Keys) && r.layout.Interval == nil:

@@ -1,16 +1,17 @@
 package catalog
 
 import (
-	"context"
 	"fmt"
 	"slices"
 	"strings"
 
 	"github.com/nuvola-fleet/ledger"
+	"github.com/nuvola-fleet/ledger/internal/engine"
 	"github.com/nuvola-fleet/ledger/internal/format/codec"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/format/manifest"
 	"github.com/nuvola-fleet/ledger/internal/format/tree"
+	"github.com/nuvola-fleet/ledger/internal/read"
 	"github.com/nuvola-fleet/ledger/internal/txn"
 	"github.com/nuvola-fleet/ledger/table/tabletype"
 )
@@ -90,30 +91,43 @@ type StoredRecord struct {
 	encodedManifest string
 }
 
-// ReadStoredRecords reads the records with keys, and the manifests of those for which hasManifest is true.
-func ReadStoredRecords(ctx context.Context, t *txn.Transaction, keys []string, hasManifest func(position int) bool) ([]StoredRecord, error) {
+// maxEagerKeyCount is the most keys whose values VisitStoredRecords loads with their entries.
+const maxEagerKeyCount = 32
+
+// VisitStoredRecords passes the records with keys to visit, in order, with the manifests of those for which hasManifest is true.
+// It holds only a chunk of their values at a time, and escapes legacy values.
+func VisitStoredRecords(run *engine.Run, keys []string, hasManifest func(position int) bool, visit func(StoredRecord) error) error {
 	var allKeys []string
 	for position, key := range keys {
 		if allKeys = append(allKeys, key); hasManifest(position) {
 			allKeys = append(allKeys, key+ManifestSuffix)
 		}
 	}
-	entries, err := t.GetStoredEntries(ctx, allKeys...)
+	ctx := run.Context
+	if len(allKeys) > maxEagerKeyCount {
+		ctx = read.WithoutValues(ctx)
+	}
+	entries, err := run.Transaction.GetStoredEntries(ctx, allKeys...)
 	if err != nil {
-		return nil, err
+		return err
 	}
-	records := make([]StoredRecord, len(keys))
-	for position := range records {
-		record := &records[position]
-		if record.Entry, entries = entries[0], entries[1:]; !hasManifest(position) {
-			continue
+	var record StoredRecord
+	position, awaitsManifest := 0, false
+	_, err = new(read.ValueLoader).VisitChunks(run.Context, entries, run.Transaction.LoadValues, func(_ int, chunk []tree.Entry) (_ bool, err error) {
+		for index := 0; index < len(chunk) && err == nil; index++ {
+			if awaitsManifest {
+				awaitsManifest, err = false, record.SetManifest(chunk[index])
+			} else {
+				record, awaitsManifest = StoredRecord{Entry: chunk[index]}, hasManifest(position)
+				err = EscapeLegacyValue(run.Context, run.Engine, &record.Entry)
+			}
+			if err == nil && !awaitsManifest {
+				position, err = position+1, visit(record)
+			}
 		}
-		if err := record.SetManifest(entries[0]); err != nil {
-			return nil, err
-		}
-		entries = entries[1:]
-	}
-	return records, nil
+		return true, err
+	})
+	return err
 }
 
 func (r *StoredRecord) SetManifest(stored tree.Entry) (err error) {

@@ -165,7 +165,7 @@ func walkPrefixes(
 const (
 	MinPageSize = 16
 	maxPageSize = 2048
-	// maxKeyPageSize replaces maxPageSize if the pages have no external values.
+	// maxKeyPageSize replaces maxPageSize if the caller needs only keys.
 	maxKeyPageSize  = 32768
 	TargetPageBytes = 8 << 20
 )
@@ -180,6 +180,7 @@ func getNextKeyPageSize(records []tree.Entry) int {
 // VisitPages passes the entries in scan to visit, page by page, until that returns
 // false. It reads snapshot or, if that is nil, the current state of each page.
 func (l Layout) VisitPages(ctx context.Context, e *engine.Engine, snapshot *read.Snapshot, scan read.Scan, visit func([]tree.Entry) (bool, error)) error {
+	var values read.ValueLoader
 	for isLimited, pageSize := scan.Limit > 0, 2*MinPageSize; !isLimited || scan.Limit > 0; {
 		session := e.GetReader().NewSnapshotSession(snapshot, nil)
 		if snapshot == nil {
@@ -188,11 +189,17 @@ func (l Layout) VisitPages(ctx context.Context, e *engine.Engine, snapshot *read
 		if isLimited {
 			pageSize = min(pageSize, scan.Limit)
 		}
-		page, err := l.GetPage(ctx, e, session, scan.SelectPart(scan.Keys, pageSize))
+		page, err := l.GetPage(read.WithoutValues(ctx), e, session, scan.SelectPart(scan.Keys, pageSize))
 		if err != nil || len(page) == 0 {
 			return err
 		}
-		if hasMore, err := visit(page); err != nil || !hasMore || len(page) < pageSize {
+		var hasMore bool
+		if l.OmitsValues {
+			hasMore, err = visit(page)
+		} else {
+			hasMore, err = values.VisitChunks(ctx, page, session.LoadValues, func(_ int, chunk []tree.Entry) (bool, error) { return visit(chunk) })
+		}
+		if err != nil || !hasMore || len(page) < pageSize {
 			return err
 		}
 		scan = scan.SelectPart(scan.Keys.GetRemainder(page[len(page)-1].Key, scan.Reverse), scan.Limit-len(page))
@@ -217,22 +224,28 @@ func ConsumeEntries(scan func(visit func(tree.Entry) bool) error, visit func(tre
 }
 
 // VisitIndex passes the index entries in scan to visit, page by page and with the
-// records that load returns for them, until that returns false.
+// records that load returns for them, until that returns false. load must read with its ctx.
 func VisitIndex(
 	ctx context.Context, e *engine.Engine, scan read.Scan, options read.Options,
-	load func(entries []tree.Entry) ([]tree.Entry, error), visit func(entries, records []tree.Entry) (bool, error),
+	load func(ctx context.Context, entries []tree.Entry) ([]tree.Entry, error), visit func(entries, records []tree.Entry) (bool, error),
 ) error {
 	var page []tree.Entry
+	var values read.ValueLoader
 	pageSize := 2 * MinPageSize
 	finishPage := func() (bool, error) {
 		entries := page
 		page = nil
-		records, err := load(entries)
+		records, err := load(read.WithoutValues(ctx), entries)
 		if err != nil {
 			return false, err
 		}
 		pageSize = GetNextPageSize(records)
-		return visit(entries, records)
+		loadValues := func(ctx context.Context, chunk []tree.Entry) error {
+			return e.GetReader().LoadValues(ctx, chunk, false)
+		}
+		return values.VisitChunks(ctx, records, loadValues, func(offset int, chunk []tree.Entry) (bool, error) {
+			return visit(entries[offset:offset+len(chunk)], chunk)
+		})
 	}
 	err := ConsumeEntries(func(visitEntry func(tree.Entry) bool) error {
 		return e.GetReader().ScanEntries(ctx, scan, options, visitEntry)

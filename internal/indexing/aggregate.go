@@ -71,13 +71,12 @@ func (s *RunState) ReadTotals(aggregate *catalog.BoundIndex, scan read.Scan) (to
 func (s *RunState) computeOwnTotals(aggregate *catalog.BoundIndex, scan read.Scan) (catalog.Subtotals, error) {
 	deltas, amounts := catalog.Subtotals{}, catalog.Subtotals{}
 	changes := slices.DeleteFunc(slices.Clone(s.changes), func(change *recordChange) bool { return change.table.Name != aggregate.Table.Name })
-	if err := s.readOldRecords(changes); err != nil {
+	err := s.visitOldRecords(changes, func(change *recordChange) error {
+		_, err := s.replaceContributions(change, []*catalog.BoundIndex{aggregate}, deltas)
+		return err
+	})
+	if err != nil {
 		return nil, err
-	}
-	for _, change := range changes {
-		if _, err := s.replaceContributions(change, []*catalog.BoundIndex{aggregate}, deltas); err != nil {
-			return nil, err
-		}
 	}
 	for key, delta := range deltas {
 		if scan.Keys.ContainsKey(key) {

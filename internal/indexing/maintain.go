@@ -29,6 +29,7 @@ type recordChange struct {
 	// IsCopy means that a tenant's import or restore writes a record that a database has had, with any count of entries.
 	IsCopy bool
 	// bound and old are set after the closure. old is a tombstone if there is no old record or the commit does not depend on it.
+	// It has its value only during the visit of visitOldRecords, unless mayHaveUnclaimedEntries.
 	bound *catalog.BoundTable
 	old   catalog.StoredRecord
 	// final is a tombstone if the last write is a deletion.
@@ -126,10 +127,8 @@ func (s *RunState) finishWrites() error {
 	if len(s.unregisteredTables) > 0 {
 		return engine.ErrRerun
 	}
-	if err := s.readOldRecords(s.changes); err != nil {
-		return err
-	}
-	for _, change := range s.changes {
+	var search entrySearch
+	err := s.visitOldRecords(s.changes, func(change *recordChange) error {
 		if err := s.mergePuts(change); err != nil {
 			return err
 		}
@@ -139,11 +138,15 @@ func (s *RunState) finishWrites() error {
 		if err := change.checkUnbuiltIndexes(s); err != nil {
 			return err
 		}
-		if err := s.requireCanonicalValues(change); err != nil {
+		if err := s.requireCanonicalValues(change); err != nil || change.old.IsTombstone() {
 			return err
 		}
+		return search.addRecord(change.bound, change.old)
+	})
+	if err != nil {
+		return err
 	}
-	if err := s.writeEntries(); err != nil {
+	if err := s.writeEntries(&search); err != nil {
 		return err
 	}
 	deltas := catalog.Subtotals{}
@@ -161,8 +164,9 @@ func (s *RunState) finishWrites() error {
 	return s.recordNotations()
 }
 
-// readOldRecords sets bound and old in each of changes. It reads in parallel.
-func (s *RunState) readOldRecords(changes []*recordChange) (err error) {
+// visitOldRecords sets bound and old in each of changes, and passes them to visit in order. It reads in parallel.
+// It then drops the old value, because a small transaction can replace gigabytes.
+func (s *RunState) visitOldRecords(changes []*recordChange, visit func(*recordChange) error) (err error) {
 	var keys []string
 	for _, change := range changes {
 		if change.bound, err = s.bindTable(change.table); err != nil {
@@ -173,15 +177,24 @@ func (s *RunState) readOldRecords(changes []*recordChange) (err error) {
 			keys = append(keys, change.final.Key)
 		}
 	}
-	if len(keys) == 0 {
-		return nil
+	if len(keys) > 0 {
+		err = catalog.VisitStoredRecords(s.Run, keys, func(position int) bool { return s.ChangesByKey[keys[position]].bound.HasManifests }, func(old catalog.StoredRecord) error {
+			for ; changes[0].final.Key != old.Key; changes = changes[1:] {
+				if err := visit(changes[0]); err != nil {
+					return err
+				}
+			}
+			change := changes[0]
+			change.old, changes = old, changes[1:]
+			err := visit(change)
+			if !change.mayHaveUnclaimedEntries() {
+				change.old.Value = ""
+			}
+			return err
+		})
 	}
-	records, err := catalog.ReadStoredRecords(s.Context, s.Transaction, keys, func(position int) bool { return s.ChangesByKey[keys[position]].bound.HasManifests })
-	if err == nil {
-		err = catalog.EscapeLegacyValues(s.Context, s.Engine, records)
-	}
-	for position, record := range records {
-		s.ChangesByKey[keys[position]].old = record
+	for index := 0; index < len(changes) && err == nil; index++ {
+		err = visit(changes[index])
 	}
 	return err
 }
@@ -201,8 +214,8 @@ func (s *RunState) requireReadableValue(change *recordChange) error {
 
 // writeEntries replaces the entries of every changed record. Only a unique
 // value that none of these records had before is conditional.
-func (s *RunState) writeEntries() error {
-	removed, err := s.listOldEntries()
+func (s *RunState) writeEntries(search *entrySearch) error {
+	removed, err := s.listOldEntries(search)
 	if err != nil {
 		return err
 	}

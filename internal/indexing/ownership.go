@@ -20,16 +20,8 @@ type entrySearch struct {
 	unknownKeys    map[*catalog.BoundIndex]map[string]bool
 }
 
-// listOldEntries returns the entries that the old versions of the changed records own.
-func (s *RunState) listOldEntries() ([]catalog.IndexEntry, error) {
-	var search entrySearch
-	for _, change := range s.changes {
-		if !change.old.IsTombstone() {
-			if err := search.addRecord(change.bound, change.old); err != nil {
-				return nil, err
-			}
-		}
-	}
+// listOldEntries returns the entries that the old versions of the changed records own. search has all of those versions.
+func (s *RunState) listOldEntries(search *entrySearch) ([]catalog.IndexEntry, error) {
 	if err := search.confirmCandidates(s); err != nil {
 		return nil, err
 	}

@@ -35,19 +35,14 @@ func (s *RunState) MergePutsForRead(d *catalog.TableDeclaration) error {
 		return nil
 	}
 	changes := slices.DeleteFunc(slices.Clone(s.changes), func(change *recordChange) bool { return len(change.puts) == 0 || change.table.Name != d.Name })
-	if err := s.readOldRecords(changes); err != nil {
+	if err := s.visitOldRecords(changes, s.mergePuts); err != nil {
 		return err
-	}
-	for _, change := range changes {
-		if err := s.mergePuts(change); err != nil {
-			return err
-		}
 	}
 	s.putTables = slices.DeleteFunc(s.putTables, isOther)
 	return nil
 }
 
-// mergePuts applies the pending puts of change in order. It follows readOldRecords.
+// mergePuts applies the pending puts of change in order. It is a visitor of visitOldRecords.
 func (s *RunState) mergePuts(change *recordChange) (err error) {
 	if len(change.puts) == 0 {
 		return nil
@@ -70,5 +65,5 @@ func (s *RunState) mergePuts(change *recordChange) (err error) {
 		s.Transaction.AddWrite(head.Write{Operation: head.OperationPut, Key: change.final.Key, Value: change.final.Value})
 	}
 	change.base, change.hasBase, change.puts = change.final, true, nil
-	return nil
+	return s.Transaction.GetError() // Further merged values would only take memory.
 }

@@ -64,11 +64,20 @@ func (c *recordChange) checkUnbuiltIndexes(s *RunState) error {
 	return nil
 }
 
+func isUnfinishedUniqueIndex(index *catalog.BoundIndex) bool {
+	return index.IsUnique && index.Stored.State != tabletype.IndexReady
+}
+
+// mayHaveUnclaimedEntries reports whether omitUnclaimedEntries needs the old value.
+func (c *recordChange) mayHaveUnclaimedEntries() bool {
+	return !c.final.IsTombstone() && slices.ContainsFunc(c.bound.Indexes, isUnfinishedUniqueIndex)
+}
+
 // omitUnclaimedEntries removes the final entries of the unique values that the record of c has had without their entries.
 // A duplicate may hold those. The backfill adds or reports each value that a manifest lacks.
 func (c *recordChange) omitUnclaimedEntries(oldOwners map[string]string) {
 	for _, index := range c.bound.Indexes {
-		if !index.IsUnique || index.Stored.State == tabletype.IndexReady {
+		if c.final.IsTombstone() || !isUnfinishedUniqueIndex(index) {
 			continue
 		}
 		oldEntries, _ := c.bound.ComputeEntries([]*catalog.BoundIndex{index}, c.old.Entry) // A record that cannot be decoded has no value to keep.

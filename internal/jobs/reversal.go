@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"slices"
 
 	"github.com/nuvola-fleet/ledger/internal/base/background"
 	"github.com/nuvola-fleet/ledger/internal/base/failure"
@@ -13,7 +14,7 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/read"
 )
 
-// reversalPageSize bounds the earlier values that a ReversalScan holds.
+// reversalPageSize is the most earlier versions that a ReversalScan reads at once.
 const reversalPageSize = 128
 
 // Reversal is a key that a job has written, and that has no later commit.
@@ -81,25 +82,28 @@ func (s *ReversalScan) VisitReversals(ctx context.Context, visit func(Reversal) 
 }
 
 func (s *ReversalScan) visitPage(ctx context.Context, page []Reversal, visit func(Reversal) error) error {
-	err := background.RunParallel(ctx, len(page), func(ctx context.Context, index int) error { return s.loadEarlierVersion(ctx, &page[index]) })
-	for index := 0; index < len(page) && err == nil; index++ {
-		if page[index].isLost {
-			s.Result.UnrevertedCount++
-		} else {
-			err = visit(page[index])
+	return read.RunInParts(page, read.DefaultValueBudget, func(part []Reversal, budget *read.ValueBudget) error {
+		part = slices.Clone(part) // page must not retain the values.
+		err := background.RunParallel(ctx, len(part), func(ctx context.Context, index int) error { return s.loadEarlierVersion(ctx, &part[index], budget) })
+		for index := 0; index < len(part) && err == nil; index++ {
+			if part[index].isLost {
+				s.Result.UnrevertedCount++
+			} else {
+				err = visit(part[index])
+			}
 		}
-	}
-	return err
+		return err
+	})
 }
 
-func (s *ReversalScan) loadEarlierVersion(ctx context.Context, reversal *Reversal) (err error) {
+func (s *ReversalScan) loadEarlierVersion(ctx context.Context, reversal *Reversal, budget *read.ValueBudget) (err error) {
 	if reversal.isInsertion {
 		reversal.Earlier = tree.Entry{Key: reversal.Current.Key, Flags: tree.FlagTombstone}
 		return nil
 	}
 	// The floor of an erasure can cover keys that it has not erased. One that it has erased would have no version of the job.
 	reader := s.Job.Engine.GetReader()
-	reader.AcceptsErasures = true
+	reader.AcceptsErasures, reader.ValueBudget = true, budget
 	reversal.Earlier, reversal.EarlierCompanion, err = LoadReplacedVersion(ctx, reader, reversal.Current.Key, s.CompanionSuffix, reversal.FirstTimestamp)
 	if reversal.isLost = errors.Is(err, failure.ErrHistoryUnavailable); reversal.isLost {
 		return nil

@@ -8,6 +8,8 @@ const (
 	BackfillParentCount = 128
 	// BackfillEntrySize is the most bytes of entries in one transaction, unless it has one record.
 	BackfillEntrySize = 256 << 10
+	// BackfillValueSize is the bytes of external values that the concurrent transactions share.
+	BackfillValueSize = 64 << 20
 	// An index is split into BackfillPartitionCount partitions once its build has listed BackfillSpreadCount records.
 	BackfillSpreadCount, BackfillPartitionCount = 8192, 8
 	// BackfillWidth is the count of concurrent transactions from then on. Before, it is NarrowBackfillWidth, whose intents fit in one head.

@@ -50,8 +50,8 @@ func newErasedError(version *tree.Entry) error {
 // loadExternalValue replaces the reference in version with its value. If that was reclaimed, it tells a purge from corruption.
 // After a purge it makes version a stub, or loads the manifest that has replaced it.
 func (r Reader) loadExternalValue(ctx context.Context, version *tree.Entry) error {
-	value, valueErr := r.Partitions.Objects.GetValue(ctx, version)
 	reference := version.Value
+	value, valueErr := r.ValueBudget.getValue(reference, func() (string, error) { return r.Partitions.Objects.GetValue(ctx, version) })
 	if version.Value, version.Flags = value, version.Flags&^tree.FlagExternal; !errors.Is(valueErr, head.ErrValueReclaimed) {
 		return valueErr
 	}

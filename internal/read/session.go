@@ -32,6 +32,8 @@ type Reader struct {
 	AcceptsErasures bool
 	// IgnoresFloors lets a read at a timestamp pass every history floor. It is for ScanVersionsAfter, which returns them.
 	IgnoresFloors bool
+	// ValueBudget, if set, bounds the external values that the reads load.
+	ValueBudget *ValueBudget
 }
 
 // NewReader returns a Reader.
@@ -531,8 +533,27 @@ func (r Reader) loadValuesOrStubs(ctx context.Context, entries []tree.Entry) err
 	return r.loadExternalValues(ctx, external)
 }
 
+// loadExternalValues fetches each value once. A page of a multivalued index can have a version many times.
 func (r Reader) loadExternalValues(ctx context.Context, external []*tree.Entry) error {
-	return background.RunParallel(ctx, len(external), func(ctx context.Context, index int) error {
-		return r.loadExternalValue(ctx, external[index])
-	})
+	if len(external) == 1 {
+		return r.loadExternalValue(ctx, external[0])
+	}
+	type versionID struct {
+		key, reference string
+		timestamp      uint64
+	}
+	var distinct []*tree.Entry
+	firsts, sources := make(map[versionID]*tree.Entry, len(external)), make([]*tree.Entry, len(external))
+	for index, entry := range external {
+		id := versionID{entry.Key, entry.Value, entry.Timestamp}
+		if firsts[id] == nil {
+			firsts[id], distinct = entry, append(distinct, entry)
+		}
+		sources[index] = firsts[id]
+	}
+	err := background.RunParallel(ctx, len(distinct), func(ctx context.Context, index int) error { return r.loadExternalValue(ctx, distinct[index]) })
+	for index, entry := range external {
+		entry.Value, entry.Flags = sources[index].Value, sources[index].Flags
+	}
+	return err
 }

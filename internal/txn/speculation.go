@@ -45,8 +45,11 @@ func (known knownReads) addVersions(versions []turn.Version) {
 	}
 }
 
-// addEntry adds entry, which one of reads has returned, unless that was chained.
+// addEntry adds entry, which one of reads has returned, unless that was chained or has omitted the value.
 func (known knownReads) addEntry(entry tree.Entry, reads []head.Read) {
+	if entry.Flags&tree.FlagExternal != 0 {
+		return
+	}
 	added := knownRead{entry: entry}
 	for _, read := range reads {
 		if read.Keys.ContainsKey(entry.Key) {
@@ -83,8 +86,9 @@ func (c *call) collectKnownReads(ctx context.Context) (knownReads, error) {
 // startSpeculation lets the session, which has read nothing, use the last revisions that the heads' owners know.
 func (t *Transaction) startSpeculation() {
 	if freshness, found := t.call.partitions.Turns.GetSpeculativeFreshness(); found {
-		fences := t.session.Fences
+		fences, budget := t.session.Fences, t.session.GetValueBudget()
 		t.session = t.call.reader.NewSession(freshness, t.attemptID)
+		t.session.SetValueBudget(budget)
 		t.session.Fences, t.isSpeculative = fences, true
 	}
 }

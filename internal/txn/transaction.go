@@ -79,6 +79,9 @@ func (t *Transaction) RequireFence(fence head.Fence) {
 	t.session.RequireFence(fence)
 }
 
+// SetValueBudget applies budget, which may be nil, to the later reads of the run.
+func (t *Transaction) SetValueBudget(budget *read.ValueBudget) { t.session.SetValueBudget(budget) }
+
 // RequireCommitAfter makes the commit timestamp exceed timestamp, as if the transaction had read a version from then.
 func (t *Transaction) RequireCommitAfter(timestamp uint64) {
 	t.minTimestamp = max(t.minTimestamp, timestamp+1)
@@ -94,6 +97,9 @@ func (t *Transaction) RecordError(err error) {
 		t.err = err
 	}
 }
+
+// GetError returns the first argument of RecordError.
+func (t *Transaction) GetError() error { return t.err }
 
 // AddWrite buffers write, whose Value is the value itself.
 func (t *Transaction) AddWrite(write head.Write) {
@@ -225,6 +231,12 @@ func (t *Transaction) GetUnversionedEntry(ctx context.Context, key string) (tree
 func (t *Transaction) GetStoredEntries(ctx context.Context, keys ...string) ([]tree.Entry, error) {
 	defer t.addReadDuration(time.Now())
 	return t.readKeys(ctx, keys, true)
+}
+
+// LoadValues replaces the references in entries, which the run has read with read.WithoutValues, with the values.
+func (t *Transaction) LoadValues(ctx context.Context, entries []tree.Entry) error {
+	defer t.addReadDuration(time.Now())
+	return t.session.LoadValues(ctx, entries)
 }
 
 // readKeys returns the versions of keys, from knownReads or else from the session.

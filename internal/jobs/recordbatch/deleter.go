@@ -102,9 +102,19 @@ func (d *Deleter) DeleteRecords(ctx context.Context, keys []string) error {
 	return nil
 }
 
-// deleteBatch halves a transaction that is too large, or has a record that cannot be deleted. It returns the size for the next batch.
+// deleteBatch deletes keys in as many transactions as their values need. It returns the size for the next batch.
 func (d *Deleter) deleteBatch(ctx context.Context, keys []string) (nextSize int, err error) {
+	err = read.RunInParts(keys, read.DefaultValueBudget, func(keys []string, budget *read.ValueBudget) (err error) {
+		nextSize, err = d.deletePart(ctx, keys, budget)
+		return err
+	})
+	return nextSize, err
+}
+
+// deletePart halves a transaction that is too large, or has a record that cannot be deleted.
+func (d *Deleter) deletePart(ctx context.Context, keys []string, budget *read.ValueBudget) (nextSize int, err error) {
 	_, err = jobs.CommitTransaction(ctx, d.Engine, func(run *engine.Run) error {
+		run.Transaction.SetValueBudget(budget)
 		state := indexing.GetRunState(run)
 		records, err := run.Transaction.GetEntries(run.Context, keys...)
 		if err != nil {

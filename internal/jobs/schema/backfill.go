@@ -129,7 +129,7 @@ func (b backfill) startPages(ctx context.Context, lastKey string, pages chan<- *
 			page.batches.Go(func() (err error) {
 				if err = slots.Acquire(ctx, weight); err == nil {
 					defer slots.Release(weight)
-					page.duplicates[position], err = b.indexBatch(ctx, keys, false)
+					page.duplicates[position], err = b.indexBatch(ctx, keys, int(weight)*policy.BackfillValueSize/policy.BackfillWidth)
 				}
 				return err
 			})

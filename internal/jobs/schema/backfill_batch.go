@@ -134,11 +134,22 @@ func (b backfill) finishPage(ctx context.Context, reached checkpoint, isComplete
 
 var errBatchTooLarge = fmt.Errorf("%w: the batch has too many entries", ledger.ErrTooLarge)
 
-// indexBatch indexes the records from the first to the last of keys in one transaction, or in halves if their entries
+// indexBatch indexes keys in transactions that each hold about valueBudget bytes of external values at most.
+func (b backfill) indexBatch(ctx context.Context, keys []string, valueBudget int) (duplicates []tabletype.Duplicate, err error) {
+	err = read.RunInParts(keys, valueBudget, func(keys []string, budget *read.ValueBudget) error {
+		more, err := b.indexPart(ctx, keys, budget, false)
+		duplicates = append(duplicates, more...)
+		return err
+	})
+	return duplicates, err
+}
+
+// indexPart indexes the records from the first to the last of keys in one transaction, or in halves if their entries
 // or manifests are too large. It inserts unique entries, and reads them only if that has failed and so readsEntries is set.
-func (b backfill) indexBatch(ctx context.Context, keys []string, readsEntries bool) (duplicates []tabletype.Duplicate, err error) {
+func (b backfill) indexPart(ctx context.Context, keys []string, budget *read.ValueBudget, readsEntries bool) (duplicates []tabletype.Duplicate, err error) {
 	err = catalog.RunStep(ctx, b.engine, func(ctx context.Context) error {
 		_, err := b.engine.RunTransaction(ctx, nil, func(tx *engine.Tx) (err error) {
+			tx.GetTransaction().SetValueBudget(budget)
 			if err = b.requireFences(tx.GetRun()); err == nil {
 				duplicates, err = b.writeEntries(ctx, tx.GetTransaction(), keys, readsEntries)
 			}
@@ -147,16 +158,22 @@ func (b backfill) indexBatch(ctx context.Context, keys []string, readsEntries bo
 		return err
 	})
 	if errors.Is(err, ledger.ErrKeyExists) && !readsEntries {
-		return b.indexBatch(ctx, keys, true)
+		return b.indexPart(ctx, keys, budget, true)
+	}
+	if err == nil {
+		return duplicates, nil
 	}
 	if !errors.Is(err, ledger.ErrTooLarge) || len(keys) == 1 {
-		return duplicates, err
-	}
-	if duplicates, err = b.indexBatch(ctx, keys[:len(keys)/2], readsEntries); err != nil {
 		return nil, err
 	}
-	more, err := b.indexBatch(ctx, keys[len(keys)/2:], readsEntries)
-	return append(duplicates, more...), err
+	if duplicates, err = b.indexPart(ctx, keys[:len(keys)/2], budget, readsEntries); err != nil {
+		return nil, err
+	}
+	more, err := b.indexPart(ctx, keys[len(keys)/2:], budget, readsEntries)
+	if err != nil {
+		return nil, err
+	}
+	return append(duplicates, more...), nil
 }
 
 // readRecords returns the records that have keys or lie between adjacent ones. One range for each parent costs a head less than a lock for each key.

@@ -10,6 +10,7 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/format/tree"
 	"github.com/nuvola-fleet/ledger/internal/partition"
 	"github.com/nuvola-fleet/ledger/internal/policy"
+	"github.com/nuvola-fleet/ledger/internal/read"
 )
 
 // A backfill inserts at random positions of the index. One head with fine trees would rewrite a leaf for every few
@@ -24,12 +25,19 @@ func (b backfill) spreadIndex(ctx context.Context, records []tree.Entry) (bool, 
 	for position := range keys {
 		keys[position] = records[position*len(records)/sampleCount].Key
 	}
-	sample, err := catalog.NewCurrentSession(b.engine).GetEntries(ctx, keys...)
-	var entryKeys []string
-	for _, record := range sample {
-		entries, _ := b.index.Table.ComputeEntries([]*catalog.BoundIndex{b.index}, record) // The record's transaction reports the error.
-		entryKeys = append(entryKeys, catalog.ListEntryKeys(entries)...)
+	session := catalog.NewCurrentSession(b.engine)
+	sample, err := session.GetEntries(read.WithoutValues(ctx), keys...)
+	if err != nil {
+		return false, err
 	}
+	var entryKeys []string
+	_, err = new(read.ValueLoader).VisitChunks(ctx, sample, session.LoadValues, func(_ int, chunk []tree.Entry) (bool, error) {
+		for _, record := range chunk {
+			entries, _ := b.index.Table.ComputeEntries([]*catalog.BoundIndex{b.index}, record) // The record's transaction reports the error.
+			entryKeys = append(entryKeys, catalog.ListEntryKeys(entries)...)
+		}
+		return true, nil
+	})
 	separators := selectSeparators(entryKeys)
 	if err != nil || len(separators) == 0 {
 		return false, err

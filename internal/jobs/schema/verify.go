@@ -24,6 +24,8 @@ type Verification struct {
 	Report    tabletype.VerifyReport
 	// hasManifests is BoundTable.HasManifests.
 	hasManifests bool
+	// confirmedCounts has, for each index, the count of its entries that verifyRecords has found for a record.
+	confirmedCounts map[*catalog.BoundIndex]uint64
 }
 
 func (v *Verification) VerifyTable(ctx context.Context) error {
@@ -51,6 +53,7 @@ func (v *Verification) VerifyTable(ctx context.Context) error {
 func (v *Verification) verifySnapshot(ctx context.Context, selected []*catalog.BoundIndex) error {
 	var indexes []*catalog.BoundIndex
 	var checks []*aggregateCheck
+	v.confirmedCounts = map[*catalog.BoundIndex]uint64{}
 	for _, index := range selected {
 		if v.Report.Indexes = append(v.Report.Indexes, index.Name); index.Aggregate == nil {
 			indexes = append(indexes, index)
@@ -72,13 +75,7 @@ func (v *Verification) verifySnapshot(ctx context.Context, selected []*catalog.B
 	})
 	for _, index := range indexes {
 		if err == nil {
-			err = catalog.VisitIndex(ctx, v.Engine, read.Scan{Keys: index.GetAllKeys()}, read.Options{AsOf: v.snapshot},
-				func(entries []tree.Entry) ([]tree.Entry, error) {
-					return v.getEntries(ctx, index.ListRecordKeys(entries))
-				},
-				func(entries, records []tree.Entry) (bool, error) {
-					return true, v.verifyEntries(ctx, index, entries, records)
-				})
+			err = v.verifyIndex(ctx, index)
 		}
 	}
 	for _, check := range checks {
@@ -159,12 +156,15 @@ func (v *Verification) visitRecords(ctx context.Context, visit func([]catalog.St
 	return visit(records)
 }
 
+// maxLookupCount is the count of expected entries from which verifyRecords looks them up. One record can have thousands.
+const maxLookupCount = 8192
+
 // verifyRecords checks that records have their entries.
 func (v *Verification) verifyRecords(ctx context.Context, indexes []*catalog.BoundIndex, records []catalog.StoredRecord) error {
 	v.Report.RecordCount += uint64(len(records))
 	var expected []catalog.IndexEntry
 	var timestamps []uint64
-	for _, record := range records {
+	for position, record := range records {
 		entries, err := v.Table.ComputeEntries(indexes, record.Entry)
 		if err != nil {
 			return err
@@ -172,25 +172,65 @@ func (v *Verification) verifyRecords(ctx context.Context, indexes []*catalog.Bou
 		for _, entry := range entries {
 			expected, timestamps = append(expected, entry), append(timestamps, record.Timestamp)
 		}
-	}
-	stored, err := v.getEntries(ctx, catalog.ListEntryKeys(expected))
-	if err != nil {
-		return err
-	}
-	for position, entry := range expected {
-		if !entry.IsStoredAs(stored[position]) {
-			v.addFault(tabletype.MissingEntry, entry)
-		} else if entry.Index.IsVersioned() && max(stored[position].Timestamp, entry.Index.Stored.VersionedTimestamp) < timestamps[position] {
-			v.addFault(tabletype.OutdatedEntry, entry)
+		if len(expected) >= maxLookupCount || position == len(records)-1 {
+			if err := v.requireEntries(ctx, expected, timestamps); err != nil {
+				return err
+			}
+			expected, timestamps = nil, nil
 		}
 	}
 	return nil
 }
 
+// requireEntries checks that expected are stored. timestamps has that of the record of each.
+func (v *Verification) requireEntries(ctx context.Context, expected []catalog.IndexEntry, timestamps []uint64) error {
+	stored, err := v.getEntries(ctx, catalog.ListEntryKeys(expected))
+	if err != nil {
+		return err
+	}
+	isConfirmed := make(map[string]bool, len(expected))
+	for position, entry := range expected {
+		if !entry.IsStoredAs(stored[position]) {
+			v.addFault(tabletype.MissingEntry, entry)
+			continue
+		}
+		if entry.Index.IsVersioned() && max(stored[position].Timestamp, entry.Index.Stored.VersionedTimestamp) < timestamps[position] {
+			v.addFault(tabletype.OutdatedEntry, entry)
+		}
+		if !isConfirmed[entry.Key] {
+			isConfirmed[entry.Key] = true
+			v.confirmedCounts[entry.Index]++
+		}
+	}
+	return nil
+}
+
+// verifyIndex checks that the records need all entries of index. Each confirmed entry is
+// a distinct one of those, so it reads the records of the entries only if there are more.
+func (v *Verification) verifyIndex(ctx context.Context, index *catalog.BoundIndex) error {
+	scan, options, entryCount := read.Scan{Keys: index.GetAllKeys()}, read.Options{AsOf: v.snapshot}, uint64(0)
+	err := v.Engine.GetReader().ScanEntries(ctx, scan, options, func(tree.Entry) bool {
+		entryCount++
+		return true
+	})
+	if v.Report.EntryCount += entryCount; err != nil || entryCount == v.confirmedCounts[index] {
+		return err
+	}
+	return catalog.VisitIndex(ctx, v.Engine, scan, options,
+		func(ctx context.Context, entries []tree.Entry) ([]tree.Entry, error) {
+			return v.getEntries(ctx, index.ListRecordKeys(entries))
+		},
+		func(entries, records []tree.Entry) (bool, error) {
+			return true, v.verifyEntries(ctx, index, entries, records)
+		})
+}
+
 // verifyEntries checks that the records that entries name need them.
 func (v *Verification) verifyEntries(ctx context.Context, index *catalog.BoundIndex, entries, records []tree.Entry) error {
-	v.Report.EntryCount += uint64(len(entries))
-	isComputed, isExpected := map[string]bool{}, map[catalog.IndexEntry]bool{}
+	isComputed, isExpected := map[string]bool{}, make(map[catalog.IndexEntry]bool, len(entries))
+	for _, entry := range entries {
+		isExpected[index.ParseEntry(entry)] = false
+	}
 	for position, record := range records {
 		if !isComputed[record.Key] {
 			if err := catalog.EscapeLegacyValue(ctx, v.Engine, &record); err != nil {
@@ -201,7 +241,9 @@ func (v *Verification) verifyEntries(ctx context.Context, index *catalog.BoundIn
 				return err
 			}
 			for _, entry := range expected {
-				isExpected[entry] = true
+				if _, isListed := isExpected[entry]; isListed {
+					isExpected[entry] = true
+				}
 			}
 			isComputed[record.Key] = true
 		}

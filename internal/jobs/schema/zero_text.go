@@ -109,17 +109,13 @@ func rewriteAffectedRecords(ctx context.Context, e *engine.Engine, index *catalo
 // rewriteRecords replaces the entries of each of keys whose manifest has other values than index computes. A put would restart its MaxAge.
 func rewriteRecords(ctx context.Context, e *engine.Engine, index *catalog.BoundIndex, keys []string) error {
 	_, err := jobs.CommitTransaction(ctx, e, func(run *engine.Run) error {
-		records, err := catalog.ReadStoredRecords(run.Context, run.Transaction, keys, func(int) bool { return true })
-		if err == nil {
-			err = catalog.EscapeLegacyValues(run.Context, e, records)
-		}
-		for _, record := range records {
+		return catalog.VisitStoredRecords(run, keys, func(int) bool { return true }, func(record catalog.StoredRecord) error {
 			position := record.Manifest.FindSection(index)
 			if !record.IsTombstone() && (position < 0 || !slices.Equal(record.Manifest[position].Values, computeValues(index, record.Entry))) {
 				indexing.GetRunState(run).ReindexRecord(index.Table, record.Entry)
 			}
-		}
-		return err
+			return nil
+		})
 	})
 	if !errors.Is(err, ledger.ErrTooLarge) || len(keys) == 1 {
 		return err

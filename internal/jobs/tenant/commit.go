@@ -9,19 +9,26 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/indexing"
 	"github.com/nuvola-fleet/ledger/internal/jobs"
 	"github.com/nuvola-fleet/ledger/internal/jobs/recordremoval"
+	"github.com/nuvola-fleet/ledger/internal/read"
 	"github.com/nuvola-fleet/ledger/internal/transfer"
 	"github.com/nuvola-fleet/ledger/internal/txn"
 	"github.com/nuvola-fleet/ledger/table/tabletype"
 )
 
-// commitBatch halves a transaction that is too large or, in a cancellation, needs a unique value that another record has.
+// commitBatch commits groups in as many transactions as the values that they replace need.
 func (w *ParentWriter) commitBatch(ctx context.Context, groups []changeGroup) error {
+	return read.RunInParts(groups, read.DefaultValueBudget, func(groups []changeGroup, budget *read.ValueBudget) error { return w.commitPart(ctx, groups, budget) })
+}
+
+// commitPart halves a transaction that is too large or, in a cancellation, needs a unique value that another record has.
+func (w *ParentWriter) commitPart(ctx context.Context, groups []changeGroup, budget *read.ValueBudget) error {
 	changes, err := w.newBatch(groups)
 	if err != nil {
 		return err
 	}
 	var writeCount int64
 	_, err = w.job.RunBatch(ctx, func(batch *jobs.Batch) (err error) {
+		batch.Transaction.SetValueBudget(budget)
 		writeCount, err = w.writeChanges(batch, changes)
 		return err
 	})

@@ -191,7 +191,7 @@ func (j *parentImport) advanceClocks(ctx context.Context, maxEventTimestamp uint
 		return nil
 	}
 	logs, options := j.Parent.GetLogKeys(), read.Options{AsOf: read.NewSnapshot(maxEventTimestamp)}
-	err := j.Engine.GetReader().ScanEntries(ctx, read.Scan{Keys: logs}, options, func(tree.Entry) bool { return true })
+	err := j.Engine.GetReader().ScanEntries(read.WithoutValues(ctx), read.Scan{Keys: logs}, options, func(tree.Entry) bool { return true })
 	if err != nil {
 		return fmt.Errorf("order the logs after the last exported event: %w", err)
 	}

@@ -151,17 +151,28 @@ type changedKey struct {
 }
 
 // comparePage passes the earlier states that differ from the current versions to visit. It returns the size of the next page.
-func (j *parentRestore) comparePage(ctx context.Context, current []changedKey, visit func(ParentRecord) error) (int, error) {
+func (j *parentRestore) comparePage(ctx context.Context, current []changedKey, visit func(ParentRecord) error) (nextSize int, err error) {
 	current = slices.DeleteFunc(current, func(version changedKey) bool {
 		return version.IsTombstone() && version.Flags&head.FlagExpired != 0
 	})
 	if len(current) == 0 {
 		return catalog.MinPageSize, nil
 	}
+	err = read.RunInParts(current, read.DefaultValueBudget, func(current []changedKey, budget *read.ValueBudget) (err error) {
+		nextSize, err = j.comparePart(ctx, current, budget, visit)
+		return err
+	})
+	return nextSize, err
+}
+
+// comparePart is comparePage that calls visit only after it has loaded all earlier states within budget.
+func (j *parentRestore) comparePart(ctx context.Context, current []changedKey, budget *read.ValueBudget, visit func(ParentRecord) error) (int, error) {
+	reader := j.Engine.GetReader()
+	reader.ValueBudget = budget
 	earlier, manifests := make([]tree.Entry, len(current)), make([]string, len(current))
 	err := background.RunParallel(ctx, len(current), func(ctx context.Context, index int) error {
 		key := current[index].Key
-		version, manifest, err := jobs.LoadReplacedVersion(ctx, j.Engine.GetReader(), key, catalog.ManifestSuffix, current[index].firstTimestamp)
+		version, manifest, err := jobs.LoadReplacedVersion(ctx, reader, key, catalog.ManifestSuffix, current[index].firstTimestamp)
 		if errors.Is(err, read.ErrVersionErased) {
 			earlier[index], err = tree.Entry{Key: key, Flags: head.FlagErased}, nil
 		} else if err == nil {
