@@ -93,7 +93,6 @@ func TestNewListingContinuesAfterAppendThatPrecedesImport(t *testing.T) {
 }
 
 func TestConsumerIsRefusedAfterImportReturnsDeletedAppendThatItHasPassed(t *testing.T) {
-	expectation := knownbug.ExpectFailure(t, "consumer-misses-returned-events")
 	synctest.Test(t, func(t *testing.T) {
 		ctx, store := t.Context(), memstore.NewStore()
 		db := openDatabase(t, store)
@@ -109,8 +108,7 @@ func TestConsumerIsRefusedAfterImportReturnsDeletedAppendThatItHasPassed(t *test
 		mustSucceed(t, importFiles(ctx, store, admin.ImportOptions{}, export))
 		mustSucceed(t, getError(db.GetValue(ctx, deleted)))
 		if _, err := db.GetRange(ctx, ledger.Query{Prefix: "log/", After: last}); !errors.Is(err, ledger.ErrHistoryUnavailable) {
-			mustSucceed(t, err)
-			expectation.Errorf("the consumer has missed %q, expected ErrHistoryUnavailable", deleted)
+			t.Errorf("err=%v, expected ErrHistoryUnavailable for a consumer that has missed %q", err, deleted)
 		}
 	})
 }

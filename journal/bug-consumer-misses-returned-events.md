@@ -21,7 +21,27 @@ marker, although a later import has kept the events, and that a marker may refus
 
 **Tests.** `TestConsumerIsRefusedAfterJobWritesBehindItsPosition` and the other tests of `events_test.go`, and `TestConsumerIsRefusedAfterImportWritesBehindItsPosition`.
 
-**Cost.** 20,000 events take 10% to 15% longer: see [the design](job-ownership.md). A listing of events that are older than an expired event of their partition reads the history tree, in one more round trip if that is cold. A raw position cannot acknowledge a marker, so raw listings must pass the appends that precede the job with `Start`. A consumer that passes a deleted event still misses its return if no later event was written in between.
+**Cost.** 20,000 events take 10% to 15% longer: see [the design](job-ownership.md). A listing of events that are older than an expired event of their partition reads the history tree, in one more round trip if that is cold. A raw position cannot acknowledge a marker, so raw listings must pass the appends that precede the job with `Start`.
 
-**Still open.** That consumer, and one that read the event before its deletion, have the same position, and a raw position is only a key. A marker refuses both or neither, and refusing both would [end the paging of that stream for good](bug-raw-append-before-import-is-refused.md).
-`TestConsumerIsRefusedAfterImportReturnsDeletedAppendThatItHasPassed` is expected to fail.
+## A consumer that passed a deleted event
+
+The first fix marked a stream only if a later event was *written* during the absence. A consumer that passed a deleted event, and stopped at an older one, missed its return.
+
+**Fix.** A batch marks a stream if a later event *had a value* during the absence. The marker names the first such event instead of the first returned one, and refuses only the positions from there on.
+That replaces the exemption of a job's own events, which had let a consumer through once the job or a put had rewritten its position.
+
+| Case | Rule |
+| --- | --- |
+| A trim may have removed that event | The stream still has one deletion. The marker then starts at the returned event |
+| A copy without history lacks the deleted position | Every marker above it applies |
+| An import has stored a gap above the absent events | No marker, as for an expiry |
+
+**Wrong guesses.** That every marker may refuse a position without a value: `TestRestoreUndoesImportedExpiry` failed. And that the deletion which a trim keeps is below its floor: a second deletion of an absent key is above it.
+The model found that in 6 of 1,500 seeds, and 3,000 pass now.
+
+**Tests.** `TestConsumerIsRefusedAfterImportReturnsDeletedAppendThatItHasPassed`, the model `TestConsumerMissesNoEventThatImportReturns`, and `TestImportOfEventsThatNoConsumerHasPassedRefusesNoPosition`.
+
+**Cost.** A consumer that read the event before its deletion has the same position, and is refused too. So are all consumers after the return of a stream that was deleted in several transactions, as by a cancellation, or was deleted and trimmed.
+A log's consumer starts again once. [Raw positions below the marker stay refused](bug-raw-append-before-import-is-refused.md), now in those cases too.
+
+**What no database can know.** A copy of a state from before the deletion, or a tenant's export of one, has no trace of it. A consumer that moves there has missed an event that was deleted, which the guarantee has always excluded.

@@ -12,4 +12,6 @@ The position of a log carries the marker that it has seen, so logs do not have t
 | Refuse the import | Streams of two databases could no longer be merged. Reasoned |
 | Give `Query` a position with an acknowledgement | It would work, and is a new API |
 
+It also follows the return of a deleted append that a consumer may have passed, such as by a second import after the cancellation of the first.
+
 **Test.** `TestNewListingContinuesAfterAppendThatPrecedesImport` is expected to fail.

@@ -53,15 +53,15 @@ func (r streamReader) checkPosition(ctx context.Context, scan Scan) error {
 		}
 		return err
 	}
+	filter := markerFilter{maxFirstTimestamp: timestamp}
 	if !hasValue {
 		if err := r.requireEarlierVersion(ctx, position); err != nil {
 			return err
 		}
 		scan.AcknowledgedGapTimestamp = 0
-	}
-	filter := markerFilter{maxFirstTimestamp: timestamp}
-	if hasValue && value.Timestamp != timestamp {
-		filter = markerFilter{timestamp - 1, value.Timestamp} // A job writes a stream in order, so its own markers do not concern this event.
+		if slices.ContainsFunc(r.pin.view.HistoryFloors, func(floor head.HistoryFloor) bool { return floor.IsRestore() && timestamp <= floor.Timestamp }) {
+			filter = allMarkers // A copy without history lacks the deleted events of its source, so no job has found this one.
+		}
 	}
 	later, expiryTimestamp, err := r.findLaterGaps(ctx, position, filter, !hasValue)
 	// A put can hide the last gap of raw appends. An import that returns all of them writes the position too.
@@ -167,15 +167,15 @@ func (r streamReader) findVersion(ctx context.Context, keys keyrange.Range, posi
 	return earlier.HasVersionBelow(end), isImported, err
 }
 
-// markerFilter selects the return markers of events up to maxFirstTimestamp that were written after afterTimestamp.
-type markerFilter struct{ maxFirstTimestamp, afterTimestamp uint64 }
+// markerFilter selects the return markers that apply to a position with maxFirstTimestamp.
+type markerFilter struct{ maxFirstTimestamp uint64 }
 
 var allMarkers = markerFilter{maxFirstTimestamp: head.MaxTimestamp}
 
 // selectsVersion is true for a version of any other key.
 func (f markerFilter) selectsVersion(version *tree.Entry) bool {
 	firstTimestamp, isReturnMarker := streams.ParseReturnMarkerKey(version.Key)
-	return !isReturnMarker || firstTimestamp <= f.maxFirstTimestamp && version.Timestamp > f.afterTimestamp
+	return !isReturnMarker || firstTimestamp <= f.maxFirstTimestamp
 }
 
 // findLaterGaps describes the gaps above position. expiryTimestamp is the latest commit of an expiry there, even if a value follows it.

@@ -13,11 +13,12 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/format/streams"
 	"github.com/nuvola-fleet/ledger/internal/format/tree"
 	"github.com/nuvola-fleet/ledger/internal/jobs"
+	"github.com/nuvola-fleet/ledger/internal/partition"
 	"github.com/nuvola-fleet/ledger/internal/read"
 )
 
 // An import, a restore or a cancellation writes events at their old positions. A consumer may have passed such a
-// position if a later event of its stream was written while it had no value. The batch then also writes a return marker.
+// position if a later event of its stream had a value while it had none. The batch then also writes a return marker.
 
 // absence is a period in which a position of the stream with prefix had no value. Both timestamps are exclusive.
 type absence struct {
@@ -47,11 +48,7 @@ func MarkReturnedEvents(batch *jobs.Batch, insertedKeys []string) error {
 	if err != nil {
 		return err
 	}
-	history := eventHistory{reader, timestamp}
-	if hasValue, err := history.hasValue(ctx, keys.GetSpan(), absence{endTimestamp: timestamp + 1}); err != nil || !hasValue {
-		return err
-	}
-	passed, err := history.findPassedPositions(ctx, positions)
+	passed, err := eventHistory{reader, timestamp}.findPassedPositions(ctx, keys.GetSpan(), positions)
 	for _, position := range passed {
 		batch.Transaction.AddAuxiliaryWrite(head.Write{Operation: head.OperationExpire, Key: streams.GetReturnMarkerKey(position, timestamp)})
 	}
@@ -76,16 +73,25 @@ type eventHistory struct {
 	timestamp uint64
 }
 
-// findPassedPositions returns, for each stream, the first of positions that a consumer may have passed.
-func (h eventHistory) findPassedPositions(ctx context.Context, positions []string) ([]string, error) {
+// findPassedPositions returns, for each stream, the lowest position of a consumer that may have passed one of positions. span has their later events.
+func (h eventHistory) findPassedPositions(ctx context.Context, span keyrange.Range, positions []string) ([]string, error) {
+	hasVersion := false
+	floors, err := h.reader.ScanVersions(ctx, span, h.timestamp, func(tree.Entry) bool { hasVersion = true; return false })
+	if err != nil || !hasVersion && !slices.ContainsFunc(floors, isTrimmedFloor) {
+		return nil, err
+	}
 	var mutex sync.Mutex
-	firstPositions := map[absence]string{}
-	err := background.RunParallel(ctx, len(positions), func(ctx context.Context, index int) error {
-		absences, err := h.listAbsences(ctx, positions[index])
+	firstPositions, lastPositions := map[absence]string{}, map[absence]string{}
+	err = background.RunParallel(ctx, len(positions), func(ctx context.Context, index int) (err error) {
+		absences := []absence{{prefix: streams.GetPrefix(positions[index]), endTimestamp: h.timestamp + 1}}
+		if hasVersion {
+			absences, err = h.listAbsences(ctx, positions[index])
+		}
 		mutex.Lock()
 		defer mutex.Unlock()
 		for _, period := range absences {
 			firstPositions[period] = min(cmp.Or(firstPositions[period], positions[index]), positions[index])
+			lastPositions[period] = max(lastPositions[period], positions[index])
 		}
 		return err
 	})
@@ -94,19 +100,27 @@ func (h eventHistory) findPassedPositions(ctx context.Context, positions []strin
 	}
 	absences := slices.Collect(maps.Keys(firstPositions))
 	slices.SortFunc(absences, func(first, second absence) int {
-		return cmp.Or(cmp.Compare(first.prefix, second.prefix), cmp.Compare(firstPositions[first], firstPositions[second]), cmp.Compare(first.startTimestamp, second.startTimestamp))
+		return cmp.Or(cmp.Compare(firstPositions[first], firstPositions[second]), cmp.Compare(first.startTimestamp, second.startTimestamp))
 	})
 	passed, err := background.MapParallel(ctx, len(absences), func(ctx context.Context, index int) (string, error) {
-		period, position := absences[index], firstPositions[absences[index]]
-		laterKeys := keyrange.Range{Start: keyrange.ForKey(position).End, End: streams.GetKeys(period.prefix).End}
-		if isPassed, err := h.hasValue(ctx, laterKeys, period); err != nil || !isPassed {
+		period := absences[index]
+		visible, err := h.findVisibleEvent(ctx, firstPositions[period], period)
+		if err != nil || visible == "" {
 			return "", err
 		}
-		return position, nil
+		if hasGap, err := h.hasGap(ctx, keyrange.Range{Start: lastPositions[period], End: visible}, period); err != nil || hasGap {
+			return "", err
+		}
+		return visible, nil
 	})
 	passed = slices.DeleteFunc(passed, func(position string) bool { return position == "" })
+	slices.SortFunc(passed, func(first, second string) int {
+		return cmp.Or(cmp.Compare(streams.GetPrefix(first), streams.GetPrefix(second)), cmp.Compare(first, second))
+	})
 	return slices.CompactFunc(passed, func(first, second string) bool { return streams.GetPrefix(first) == streams.GetPrefix(second) }), err
 }
+
+func isTrimmedFloor(floor head.HistoryFloor) bool { return floor.Removal == head.RemovalTrimmed }
 
 // listAbsences omits the periods that start with a gap, which no consumer passes without an error.
 func (h eventHistory) listAbsences(ctx context.Context, position string) (absences []absence, _ error) {
@@ -132,13 +146,58 @@ func (h eventHistory) listAbsences(ctx context.Context, position string) (absenc
 	return absences, err
 }
 
-// hasValue reports whether one of keys has got a value during period. The scan skips the subtrees of other times.
-func (h eventHistory) hasValue(ctx context.Context, keys keyrange.Range, period absence) (hasValue bool, _ error) {
-	_, _, err := h.reader.ScanVersionsAfter(ctx, keys, period.startTimestamp, period.endTimestamp-1, func(version tree.Entry) bool {
-		// A trim can leave only the deletion of an event, whose position has the time of its append.
-		_, appendTimestamp, _ := head.ParseAppendKey(version.Key)
-		hasValue = version.Timestamp > period.startTimestamp && (!version.IsTombstone() || appendTimestamp > period.startTimestamp && !streams.IsMarkerKey(version.Key))
-		return !hasValue
+// findVisibleEvent returns the first event after position that had a value during period, or "". It returns position if a trim may have removed that event.
+func (h eventHistory) findVisibleEvent(ctx context.Context, position string, period absence) (visible string, _ error) {
+	keys := keyrange.Range{Start: keyrange.ForKey(position).End, End: streams.GetKeys(period.prefix).End}
+	selectEvent := func(version tree.Entry) (continues bool) {
+		if streams.GetPrefix(version.Key) == period.prefix && !streams.IsMarkerKey(version.Key) {
+			visible, keys.End = version.Key, version.Key
+		}
+		return keys.End != version.Key
+	}
+	// Such an event was written or deleted during period, or has a value at its end.
+	floors, _, err := h.reader.ScanVersionsAfter(ctx, keys, period.startTimestamp, period.endTimestamp-1, func(version tree.Entry) bool {
+		return version.Timestamp <= period.startTimestamp || selectEvent(version)
 	})
-	return hasValue, err
+	if err != nil {
+		return "", err
+	}
+	if isTrimmed, err := h.hasTrimmedEvents(ctx, position, period, floors); err != nil || isTrimmed {
+		return position, err
+	}
+	if period.startTimestamp == 0 {
+		return visible, nil
+	}
+	keys.Start = position // It had no value then. A scan that starts after it would be checked like that of a consumer.
+	err = h.reader.ScanEntries(ctx, read.Scan{Keys: keys, OmitsValues: true}, read.Options{AsOf: read.NewSnapshot(period.endTimestamp - 1)}, selectEvent)
+	return visible, err
+}
+
+// hasGap reports whether keys had a gap throughout period. An import stores one before it deletes the events that have expired in its source.
+func (h eventHistory) hasGap(ctx context.Context, keys keyrange.Range, period absence) (bool, error) {
+	if period.startTimestamp == 0 {
+		return false, nil
+	}
+	var summary streams.Summary
+	_, err := h.reader.ScanVersions(ctx, keys, period.endTimestamp-1, func(version tree.Entry) bool {
+		if _, isReturnMarker := streams.ParseReturnMarkerKey(version.Key); !isReturnMarker && streams.GetPrefix(version.Key) == period.prefix {
+			summary.AddVersion(version)
+		}
+		return true
+	})
+	summary.FinishKey()
+	return summary.Gap != "" && summary.GapTimestamp <= period.startTimestamp, err
+}
+
+// hasTrimmedEvents reports whether a trim may have removed an event after position that had a value during period. A trim keeps one deletion of each stream.
+func (h eventHistory) hasTrimmedEvents(ctx context.Context, position string, period absence, floors head.HistoryFloors) (hasDeletion bool, _ error) {
+	floors = slices.DeleteFunc(slices.Clone(floors), func(floor head.HistoryFloor) bool { return !isTrimmedFloor(floor) })
+	trimTimestamp := floors.GetRemovalTimestamp(position, head.RemovalTrimmed)
+	if _, appendTimestamp, _ := head.ParseAppendKey(position); trimTimestamp <= max(period.startTimestamp, appendTimestamp) {
+		return false, nil
+	}
+	err := h.reader.VisitEndedVersions(ctx, streams.GetKeys(period.prefix), func(*partition.View) uint64 { return h.timestamp }, func(version tree.Entry) {
+		hasDeletion = hasDeletion || version.IsTombstone() && streams.GetPrefix(version.Key) == period.prefix
+	})
+	return hasDeletion, err
 }

@@ -64,8 +64,8 @@ func (c *Cancellation) RevertMarkers(ctx context.Context) error {
 // getMarkerReversal returns the zero value for a return marker whose events stay, as after their import by a later job.
 func (c *Cancellation) getMarkerReversal(ctx context.Context, reader read.Reader, marker jobs.Reversal) (head.Write, error) {
 	key, isNeeded := marker.Current.Key, false
-	if firstTimestamp, isReturnMarker := streams.ParseReturnMarkerKey(key); isReturnMarker {
-		scan := read.Scan{Keys: keyrange.Range{Start: streams.GetFirstPosition(streams.GetPrefix(key), firstTimestamp), End: key}, OmitsValues: true}
+	if _, isReturnMarker := streams.ParseReturnMarkerKey(key); isReturnMarker {
+		scan := read.Scan{Keys: keyrange.Range{Start: streams.GetFirstPosition(streams.GetPrefix(key), 0), End: key}, OmitsValues: true}
 		err := reader.ScanEntries(ctx, scan, read.Options{}, func(event tree.Entry) bool {
 			_, appendTimestamp, _ := head.ParseAppendKey(event.Key)
 			isNeeded = event.Timestamp > max(appendTimestamp, c.Job.Cutoff)

@@ -35,7 +35,7 @@ const (
 // GetMarkerKey returns the key of the marker of position.
 func GetMarkerKey(position string) string { return replaceDigit(position, eventDigits, markerDigits) }
 
-// In the position of a return marker, returnTag and the timestamp of the first returned event take
+// In the position of a return marker, returnTag and the timestamp of the lowest position that it refuses take
 // the place of the transaction ID. The marker so follows the events of its own timestamp.
 const (
 	returnTag = "\xff\xff\xff\xff"
@@ -43,7 +43,7 @@ const (
 	returnSuffixSize = 16 + sequenceSize
 )
 
-// GetReturnMarkerKey returns the key of the marker for the events from firstPosition on, which a job returns behind those up to timestamp.
+// GetReturnMarkerKey returns the key of the marker that refuses the positions from firstPosition on, up to those of timestamp.
 func GetReturnMarkerKey(firstPosition string, timestamp uint64) string {
 	prefix, firstTimestamp, _ := head.ParseAppendKey(firstPosition)
 	return GetMarkerKey(head.GetAppendKey(prefix, timestamp, tree.TransactionID(binary.BigEndian.AppendUint64([]byte(returnTag), firstTimestamp)), 0))
