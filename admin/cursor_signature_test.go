@@ -2,8 +2,11 @@ package admin_test
 
 import (
 	"errors"
+	"slices"
+	"sync"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/nuvola-fleet/ledger"
 	"github.com/nuvola-fleet/ledger/admin"
@@ -124,6 +127,93 @@ func TestUnsignedFeedCursorOutlastsUpgradeAndRestore(t *testing.T) {
 				t.Errorf("%s: values=%q err=%v, expected \"b\"", name, values, err)
 			}
 		}
+	})
+}
+
+const unsignedCursorPeriod = 30 * 24 * time.Hour
+
+// useLaterClock lets an instance run at offset from the present, without the background work of that period.
+func useLaterClock(offset time.Duration) ledger.Option {
+	return func(c *config.Config) { c.GetWallTime = func() time.Time { return time.Now().Add(offset) } }
+}
+
+// requireUnsignedCursorEnd requires that the database in store accepts unsigned for remaining, and then only after an operator has signed it.
+func requireUnsignedCursorEnd(t *testing.T, store objectstore.Store, unsigned string, remaining time.Duration) {
+	t.Helper()
+	mustSucceed(t, getError(openDatabase(t, store, useLaterClock(remaining-time.Hour)).DivideFeed(t.Context(), 1, unsigned)))
+	db := openDatabase(t, store, useLaterClock(remaining+time.Hour))
+	until := mustPutValue(t, db, "key", []byte("b")).Timestamp
+	_, resigned := forgeCursor(t, codec.KindFeedCursor, unsigned)
+	for _, forged := range []string{unsigned, resigned} {
+		requireError(t, "DivideFeed", getError(db.DivideFeed(t.Context(), 1, forged)), ledger.ErrInvalidArgument)
+		if values, _, err := readFeed(t.Context(), db, forged, until); !errors.Is(err, ledger.ErrInvalidArgument) || values != "" {
+			t.Errorf("values=%q err=%v, expected ErrInvalidArgument", values, err)
+		}
+	}
+	signed, err := admin.RewindFeedCursor(t.Context(), db, unsigned)
+	mustSucceed(t, err)
+	if values, _, err := readFeed(t.Context(), db, signed, until); err != nil || values != "b" {
+		t.Errorf("values=%q err=%v, expected \"b\"", values, err)
+	}
+}
+
+func TestUnsignedFeedCursorExpiresAfterUpgrade(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		store := memstore.NewStore()
+		cursor := putAndReadCursor(t, openDatabase(t, store, createInFormat3), "a")
+		const delay = 2 * unsignedCursorPeriod
+		mustSucceed(t, admin.FinalizeUpgrade(t.Context(), openDatabase(t, store, useLaterClock(delay))))
+		requireUnsignedCursorEnd(t, store, cursor, delay+unsignedCursorPeriod)
+	})
+}
+
+// The period starts with the first key of the lineage, whether an upgrade or a copy has made that.
+func TestCopyDoesNotProlongUnsignedFeedCursors(t *testing.T) {
+	for _, isFinalized := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			db := openDatabase(t, memstore.NewStore(), createInFormat3)
+			cursor := putAndReadCursor(t, db, "a")
+			if isFinalized {
+				mustSucceed(t, admin.FinalizeUpgrade(t.Context(), db))
+			}
+			var store objectstore.Store
+			for _, offset := range []time.Duration{0, unsignedCursorPeriod / 2} {
+				store = memstore.NewStore()
+				options := admin.ImportOptions{DatabaseOptions: []ledger.Option{useLaterClock(offset)}}
+				mustSucceed(t, importFiles(t.Context(), store, options, exportDatabase(t, db, admin.ExportOptions{History: true})))
+				db = openDatabase(t, store)
+			}
+			requireUnsignedCursorEnd(t, store, cursor, unsignedCursorPeriod)
+		})
+	}
+}
+
+func TestInstancesFromBeforeFinalizationSignAndExpireFeedCursors(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		store := memstore.NewStore()
+		operator := openDatabase(t, store, createInFormat3)
+		earlier := putAndReadCursor(t, operator, "a")
+		verifier := openDatabase(t, store, useLaterClock(unsignedCursorPeriod+time.Hour))
+		var last string
+		var writer sync.WaitGroup
+		defer writer.Wait()
+		for batch, err := range openDatabase(t, store).FollowChanges(t.Context(), ledger.Query{}, ledger.FeedOptions{}) {
+			mustSucceed(t, err)
+			if last == "" {
+				mustSucceed(t, admin.FinalizeUpgrade(t.Context(), operator))
+				writer.Go(func() {
+					time.Sleep(time.Minute)
+					if _, err := putValue(t.Context(), operator, "last", nil); err != nil {
+						t.Error(err)
+					}
+				})
+			}
+			if last = batch.Cursor; slices.ContainsFunc(batch.Changes, func(change ledger.Entry) bool { return change.Key == "last" }) {
+				break
+			}
+		}
+		requireError(t, "the earlier cursor", getError(verifier.DivideFeed(t.Context(), 1, earlier)), ledger.ErrInvalidArgument)
+		mustSucceed(t, getError(verifier.DivideFeed(t.Context(), 1, last)))
 	})
 }
 

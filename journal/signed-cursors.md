@@ -38,4 +38,4 @@ It would not close the hole either, because the client can reach the old instanc
 That adds the key before it rewrites the heads. An instance that opened earlier loads the key when it gets a signed cursor, or when a listing has read a head of format 4.
 Reloading the descriptor beside every listing was rejected: in peer mode it would turn reads from memory into GETs of one object.
 
-An unsigned page cursor then gets `ErrHistoryUnavailable`, on which applications already start the listing again. Unsigned feed cursors [stay valid](bug-unsigned-feed-cursor.md) in such a database.
+An unsigned page cursor then gets `ErrHistoryUnavailable`, on which applications already start the listing again. Unsigned feed cursors [stay valid for 30 days](bug-unsigned-feed-cursor.md) in such a database.

@@ -73,7 +73,7 @@ below the checkpoint has been printed, and the cursor continues after that line.
 	flags.Var((*timestampFlag)(&w.options.Until), "until", "exit after the changes at this commit timestamp or RFC 3339 time")
 	flags.BoolVar(&w.endsNow, "catch-up", false, "exit after the changes that are committed now")
 	flags.StringVar(&w.options.Cursor, "cursor", "", "continue from `CURSOR`, with the same selection")
-	flags.BoolVar(&w.rewinds, "rewind", false, "in a restored database, continue a later cursor of the original at the restored timestamp")
+	flags.BoolVar(&w.rewinds, "rewind", false, "in a restored database, continue a later cursor of the original at the restored timestamp; also sign a cursor from before storage format 4")
 	flags.StringVar(&w.cursorPath, "cursor-file", "", "continue from the cursor in `FILE` if that exists, and save it there after each batch")
 	flags.BoolVar(&w.options.IsOrdered, "ordered", false, "print whole transactions in timestamp order, instead of each key in order")
 	flags.DurationVar(&w.options.CheckpointInterval, "checkpoint-interval", 0, "advance the checkpoint this often, even while nothing changes")

@@ -13,7 +13,6 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
 	"github.com/nuvola-fleet/ledger/internal/partition"
 	"github.com/nuvola-fleet/ledger/internal/partition/directory"
-	"github.com/nuvola-fleet/ledger/internal/storeio"
 )
 
 // position says that the changes of keys are complete up to timestamp.
@@ -151,25 +150,6 @@ func decodeCursor(cursor string) (id identity, f frontier, signature codec.Signa
 		return id, nil, signature, fmt.Errorf("%w: the feed cursor is malformed", failure.ErrInvalidArgument)
 	}
 	return id, f, signature, nil
-}
-
-// checkSignature returns an error unless the database id, which is that of dir or an ancestor, may have issued a cursor with signature.
-// Applications store feed cursors for good, so a database that has ever issued unsigned ones accepts those.
-func checkSignature(ctx context.Context, dir *directory.Directory, id storeio.DatabaseID, signature codec.Signature) (err error) {
-	key := dir.GetCursorKey().Feed
-	if id != dir.Names.ID {
-		var keys []directory.AncestorKey
-		keys, err = dir.LoadAncestorKeys(ctx)
-		key = directory.FindAncestorKey(keys, id)
-	} else if signature.IsPresent() {
-		var own directory.CursorKey
-		own, err = dir.LoadCursorKey(ctx)
-		key = own.Feed
-	}
-	if err != nil || !key.IsPresent() || key.VerifySignature(signature) || key.FollowsUnsigned && !signature.IsPresent() {
-		return err
-	}
-	return fmt.Errorf("%w: the feed cursor has no valid signature of its database", failure.ErrInvalidArgument)
 }
 
 // DivideCursors returns up to count cursors that together continue cursors, with about equal counts of partitions.

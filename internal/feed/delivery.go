@@ -9,6 +9,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/nuvola-fleet/ledger/internal/format/codec"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/format/tree"
 	"github.com/nuvola-fleet/ledger/internal/policy"
@@ -190,6 +191,9 @@ func (f *follower) deliverBatch(ctx context.Context, changes []tree.Entry) error
 	f.recordBatchLag(changes)
 	if err := f.reader.LoadValues(ctx, changes, f.options.AcceptsRemovals); err != nil {
 		return err
+	}
+	if dir := f.reader.Partitions.Directory; dir.Format.HasFormat(codec.Format4) {
+		_, _ = dir.LoadCursorKey(ctx) // The instance may be from before the upgrade. After an error, the next batch repeats it.
 	}
 	batch := Batch{changes, slices.Clone(f.gaps), f.delivered.getMinTimestamp(), encodeCursor(f.reader.Partitions.Directory, f.id, f.delivered)}
 	f.gaps = slices.DeleteFunc(f.gaps, func(gap Gap) bool { return f.delivered.selectRange(gap.Keys).getMinTimestamp() >= gap.Timestamp })

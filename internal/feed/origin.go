@@ -13,11 +13,12 @@ import (
 
 // adoptCursor is decodeCursor that checks the signature, and gives a cursor of an ancestor of a restored database the identity of
 // the copy. The two have the same changes up to the timestamp of the restore. A cursor beyond that is refused, or with rewinds lowered to it.
+// With rewinds, the caller is an operator, whose unsigned cursors do not expire.
 func adoptCursor(ctx context.Context, partitions *partition.Manager, cursor string, rewinds bool) (identity, frontier, error) {
 	names := partitions.Directory.Names
 	id, f, signature, err := decodeCursor(cursor)
 	if err == nil {
-		err = checkSignature(ctx, partitions.Directory, id.database, signature)
+		err = checkSignature(ctx, partitions, id.database, signature, rewinds)
 	}
 	if err != nil || id.database == names.ID {
 		return id, f, err
@@ -39,11 +40,12 @@ func adoptCursor(ctx context.Context, partitions *partition.Manager, cursor stri
 	return identity{names.ID, id.selection}, f.clampTimestamps(0, origin.Timestamp), err
 }
 
-// RewindCursor returns the cursor of a restored database that is nearest to one of its original.
+// RewindCursor returns the cursor of a restored database that is nearest to one of its original. It signs an unsigned one.
 func RewindCursor(ctx context.Context, partitions *partition.Manager, cursor string) (string, error) {
 	id, f, err := adoptCursor(ctx, partitions, cursor, true)
 	if err != nil {
 		return "", err
 	}
-	return encodeCursor(partitions.Directory, id, f), nil
+	_, err = partitions.Directory.LoadCursorKey(ctx)
+	return encodeCursor(partitions.Directory, id, f), err
 }

@@ -22,10 +22,12 @@ type FeedKey struct {
 	codec.SigningKey
 	// FollowsUnsigned means that an upgrade has added the key, so applications may have stored unsigned cursors.
 	FollowsUnsigned bool
+	// CreationMicros is the wall time at which the key was made.
+	CreationMicros uint64
 }
 
-func newCursorKey(followsUnsigned bool) CursorKey {
-	key := CursorKey{Feed: FeedKey{FollowsUnsigned: followsUnsigned}}
+func newCursorKey(client *storeio.Client, followsUnsigned bool) CursorKey {
+	key := CursorKey{Feed: FeedKey{FollowsUnsigned: followsUnsigned, CreationMicros: uint64(max(client.GetLatestTime().UnixMicro(), 0))}}
 	_, _ = rand.Read(key.Page[:]) // It never fails.
 	_, _ = rand.Read(key.Feed.SigningKey[:])
 	return key
@@ -50,12 +52,17 @@ func getCursorKey(d *codec.Decoder) (key CursorKey) {
 
 func putFeedKey(e *codec.Encoder, key FeedKey) {
 	e.PutFixed(key.SigningKey[:])
-	e.PutBool(key.FollowsUnsigned)
+	creation := key.CreationMicros << 1
+	if key.FollowsUnsigned {
+		creation |= 1
+	}
+	e.PutUint(creation)
 }
 
 func getFeedKey(d *codec.Decoder) (key FeedKey) {
 	d.GetFixed(key.SigningKey[:])
-	key.FollowsUnsigned = d.GetBool()
+	creation := d.GetUint()
+	key.CreationMicros, key.FollowsUnsigned = creation>>1, creation&1 != 0
 	return key
 }
 
@@ -81,7 +88,7 @@ func (d *Directory) AddCursorKey(ctx context.Context) error {
 		if next.cursorKey.IsPresent() {
 			return false
 		}
-		next.cursorKey = newCursorKey(true)
+		next.cursorKey = newCursorKey(d.client, true)
 		return true
 	})
 }

@@ -192,7 +192,7 @@ func createDescriptor(ctx context.Context, client *storeio.Client, id storeio.Da
 		func(ctx context.Context) error {
 			version, err := readCreationVersion(ctx, client, storeio.NewNames(id))
 			if version >= codec.Format4 {
-				descriptor.cursorKey = newCursorKey(false)
+				descriptor.cursorKey = newCursorKey(client, false)
 			}
 			return err
 		},
