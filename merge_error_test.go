@@ -38,3 +38,38 @@ func TestCommitErrorMatchesErrorOfMergeFunction(t *testing.T) {
 		writers.Wait()
 	})
 }
+
+// The store fails between the refusal and the read of the function's input.
+func TestMergeErrorIsNotDroppedAfterFailedRead(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		errRefused := errors.New("refused")
+		var instance *ledgertest.Instance
+		var startOutage sync.Once
+		instance = ledgertest.NewDatabase(t).OpenInstance(ledger.WithMergeFunction("once", 1, func(_ []byte, exists bool, _ []byte) ([]byte, error) {
+			if !exists {
+				return nil, nil
+			}
+			startOutage.Do(instance.DisconnectStore)
+			return nil, errRefused
+		}))
+		runMerge := func() error {
+			_, err := instance.DB.RunTransaction(t.Context(), func(tx *ledger.Tx) error {
+				tx.MergeValue("key", "once", 1, nil)
+				return nil
+			})
+			return err
+		}
+		if err := runMerge(); err != nil {
+			t.Fatal(err)
+		}
+		if err := runMerge(); !errors.Is(err, errRefused) && (!errors.Is(err, ledger.ErrRetryable) || errors.Is(err, ledger.ErrConditionFailed)) {
+			t.Errorf("err=%v, expected errRefused, or ErrRetryable without ErrConditionFailed", err)
+		} else {
+			t.Log(err)
+		}
+		instance.ReconnectStore()
+		if err := runMerge(); !errors.Is(err, errRefused) || !errors.Is(err, ledger.ErrConditionFailed) {
+			t.Errorf("err=%v after the outage, expected errRefused and ErrConditionFailed", err)
+		}
+	})
+}

@@ -71,7 +71,7 @@ func (e *Engine) repeatCall(ctx context.Context, options read.Options, call func
 			return err
 		}
 		if last.Transaction != nil {
-			last.Transaction.AddMergeError(ctx, err)
+			err = last.Transaction.AddMergeError(ctx, err)
 		}
 		if last.Extension != nil {
 			err = last.Extension.ExplainFailure(err)

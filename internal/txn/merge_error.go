@@ -3,6 +3,7 @@ package txn
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"strings"
 
@@ -21,14 +22,17 @@ type mergeError struct{ condition, cause error }
 func (e *mergeError) Error() string   { return e.condition.Error() }
 func (e *mergeError) Unwrap() []error { return []error{e.condition, e.cause} }
 
-// AddMergeError makes err, the result of t's commit, also match the error of the merge function that has failed it.
+// AddMergeError returns err, the result of t's commit, which then also matches the error of the merge function that has failed it.
 //
 // Another instance may have run the function, and a head stores only the text of its error. The function is pure,
 // and its input was a committed version or absent, so this instance gets the same error from the same input.
-func (t *Transaction) AddMergeError(ctx context.Context, err error) {
+// If it cannot read that input, it returns the error of the read instead, so that the caller repeats the call. t has not committed.
+func (t *Transaction) AddMergeError(ctx context.Context, err error) error {
 	condition, isCondition := errors.AsType[*ConditionError](err)
-	if !isCondition || !slices.ContainsFunc(t.writes[condition.Key], func(write head.Write) bool { return write.Operation == head.OperationMerge }) {
-		return
+	if !isCondition || !slices.ContainsFunc(t.writes[condition.Key], func(write head.Write) bool {
+		return write.Operation == head.OperationMerge && strings.Contains(condition.Err.Error(), head.GetMergeErrorPrefix(write.Merge))
+	}) {
+		return err
 	}
 	var cause error
 	checkValue := func(value head.Value) (isInput bool) {
@@ -39,14 +43,18 @@ func (t *Transaction) AddMergeError(ctx context.Context, err error) {
 		return isInput
 	}
 	isFound, scan := false, read.HistoryScan{Key: condition.Key, Reverse: true, Limit: maxMergeSearchCount}
-	// After a failed read, err still has the text of the function's error.
-	_ = t.call.reader.ScanHistory(read.WithoutValues(ctx), scan, read.Options{}, func(version tree.Entry) bool {
+	readErr := t.call.reader.ScanHistory(read.WithoutValues(ctx), scan, read.Options{}, func(version tree.Entry) bool {
 		isFound = read.HasValue(&version) && checkValue(head.Value{Bytes: version.Value, Flags: version.Flags})
 		return !isFound
 	})
-	if (isFound || checkValue(head.AbsentValue)) && cause != nil {
+	isFound = isFound || checkValue(head.AbsentValue)
+	if !isFound && readErr != nil {
+		return fmt.Errorf("the transaction has not committed (%s), and the input of that function could not be read: %w", condition.Err.Error(), readErr)
+	}
+	if cause != nil {
 		condition.Err = &mergeError{condition.Err, cause}
 	}
+	return err
 }
 
 // evaluateWrites returns the first rejection of t's writes to key over value, with the error of its merge function.

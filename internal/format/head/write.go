@@ -188,6 +188,11 @@ func evaluateUnboundedAdd(w *Write, current Value) (next Value, message string) 
 	return next, ""
 }
 
+// GetMergeErrorPrefix returns the start of the message of a Rejection for an error that the function id has returned.
+func GetMergeErrorPrefix(id config.MergeID) string {
+	return fmt.Sprintf("merge function %q: ", id.Name)
+}
+
 func evaluateMerge(w *Write, current Value, function config.MergeFunction) (value, message string) {
 	if current.isExternal() {
 		return "", fmt.Sprintf("the value exceeds the merge limit of %d bytes", MaxMergeSize)
@@ -201,7 +206,7 @@ func evaluateMerge(w *Write, current Value, function config.MergeFunction) (valu
 	result, err := function([]byte(current.Bytes), current.Exists(), []byte(w.Value))
 	switch {
 	case err != nil:
-		return "", fmt.Sprintf("merge function %q: %.200s", w.Merge.Name, err.Error())
+		return "", fmt.Sprintf("%s%.200s", GetMergeErrorPrefix(w.Merge), err.Error())
 	case len(result) > MaxMergeSize:
 		return "", fmt.Sprintf("merge function %q returned %d bytes, above the limit of %d", w.Merge.Name, len(result), MaxMergeSize)
 	}
