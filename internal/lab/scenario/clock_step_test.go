@@ -2,6 +2,7 @@ package scenario_test
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -12,6 +13,7 @@ import (
 	"github.com/nuvola-fleet/ledger/admin"
 	"github.com/nuvola-fleet/ledger/internal/base/config"
 	"github.com/nuvola-fleet/ledger/internal/lab/jobtest"
+	"github.com/nuvola-fleet/ledger/internal/lab/knownbug"
 	"github.com/nuvola-fleet/ledger/internal/lab/scenario"
 	"github.com/nuvola-fleet/ledger/objectstore"
 	"github.com/nuvola-fleet/ledger/objectstore/memstore"
@@ -102,6 +104,40 @@ func TestGetTimestampEndsAtOperationTimeoutInStoreOutage(t *testing.T) {
 		requireEqual(f.t, "a later commit is above the timestamp", joiner.commitValues("k99=1").Timestamp > timestamp, true)
 		f.requireOrderFor(time.Second)
 	})
+}
+
+func TestGetTimestampKeepsOrderInStoreOutage(t *testing.T) {
+	runWithClockedFleet(t, func(f *clockedFleet, offset time.Duration) {
+		if offset > -15*time.Second { // The store's time corrects a clock that is far ahead.
+			if err := checkTimestampOrderInOutage(f, offset); err != nil {
+				f.t.Error(err)
+			}
+		}
+	})
+}
+
+func TestGetTimestampOfSlowClockKeepsOrderInStoreOutage(t *testing.T) {
+	expectation := knownbug.ExpectFailure(t, "get-timestamp-blocks-in-outage")
+	runWithClockedFleet(t, func(f *clockedFleet, offset time.Duration) {
+		if offset <= -15*time.Second {
+			if err := checkTimestampOrderInOutage(f, offset); err != nil {
+				expectation.Errorf("%v", err)
+			}
+		}
+	})
+}
+
+// checkTimestampOrderInOutage compares GetTimestamp of a new member that cannot reach the store with another member's commits before and after it.
+func checkTimestampOrderInOutage(f *clockedFleet, offset time.Duration) error {
+	writer := f.addMachines(0, 0)
+	joiner := f.openMember(3, clockOffsets{wall: offset})
+	defer joiner.SuspendRequests(func(scenario.Request) bool { return true }).ReleaseRequests()
+	earlier := writer.commitValues("k01=1").Timestamp
+	timestamp := joiner.GetTimestamp()
+	if later := writer.commitValues("k02=1").Timestamp; timestamp < earlier || timestamp >= later {
+		return fmt.Errorf("offset=%v: timestamp=%d, expected one in [%d, %d)", offset, timestamp, earlier, later)
+	}
+	return nil
 }
 
 func TestReaderLearnsOfFinalization(t *testing.T) {
