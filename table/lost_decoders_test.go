@@ -8,8 +8,8 @@ import (
 	"github.com/nuvola-fleet/ledger"
 	"github.com/nuvola-fleet/ledger/internal/base/config"
 	"github.com/nuvola-fleet/ledger/internal/catalog"
+	"github.com/nuvola-fleet/ledger/internal/format/indexfield"
 	"github.com/nuvola-fleet/ledger/internal/lab/jobtest"
-	"github.com/nuvola-fleet/ledger/internal/lab/knownbug"
 	"github.com/nuvola-fleet/ledger/ledgertest"
 	"github.com/nuvola-fleet/ledger/table"
 )
@@ -28,14 +28,14 @@ func TestUntypedWriteAfterLossOfDecoders(t *testing.T) {
 		byMachine := table.DeclareUniqueIndex[string](tasks, "machine", table.OnField("Machine"))
 		requireSuccess(t, putValue(t, db, tasks, rankedTask{Machine: machineID{0xaa, 0xbb}}))
 		removeDecoders(t, db)
-		for range 2 {
+		for _, newValueErr := range []error{table.ErrSchemaMismatch, nil} {
 			for text, expected := range map[string]error{
 				strings.ToUpper(lowerCaseID):             table.ErrSchemaMismatch,
 				strings.ReplaceAll(lowerCaseID, "-", ""): table.ErrSchemaMismatch,
 				"{" + lowerCaseID + "}":                  table.ErrSchemaMismatch,
 				"urn:uuid:" + lowerCaseID:                table.ErrSchemaMismatch,
 				lowerCaseID:                              ledger.ErrKeyExists,
-				"cc" + lowerCaseID[2:]:                   nil,
+				"cc" + lowerCaseID[2:]:                   newValueErr,
 			} {
 				requireError(t, replaceUntypedRecord(t, db, "tasks", "second", `{"Machine":"`+text+`"}`), expected)
 			}
@@ -51,7 +51,7 @@ func TestUntypedWriteStoresAnyTextOnceFieldIsKnownAsPlain(t *testing.T) {
 	requireSuccess(t, putValue(t, db, tasks, task{lowerCaseID}))
 	removeDecoders(t, db)
 	value := `{"Serial":"` + strings.ToUpper(lowerCaseID) + `"}`
-	requireSuccess(t, replaceUntypedRecord(t, db, "tasks", "second", `{"Serial":"SN-1"}`))
+	requireError(t, replaceUntypedRecord(t, db, "tasks", "second", `{"Serial":"SN-1"}`), table.ErrSchemaMismatch)
 	requireError(t, replaceUntypedRecord(t, db, "tasks", "second", value), table.ErrSchemaMismatch)
 	requireSuccess(t, putValue(t, db, tasks, task{lowerCaseID}))
 	requireSuccess(t, replaceUntypedRecord(t, db, "tasks", "second", value))
@@ -75,15 +75,11 @@ func TestImportKeepsDecoders(t *testing.T) {
 
 // Version 0.5 stores nothing that tells this field from a plain string.
 func TestUntypedWriteAfterLossOfCustomDecoder(t *testing.T) {
-	bug, db, contacts := knownbug.ExpectFailure(t, "untyped-write-repeats-unique-uuid"), ledgertest.OpenDatabase(t), table.NewTable[string, contact]("tasks")
+	db, contacts := ledgertest.OpenDatabase(t), table.NewTable[string, contact]("tasks")
 	table.DeclareUniqueIndex[string](contacts, "address", table.OnField("Address"))
 	requireSuccess(t, putValue(t, db, contacts, contact{"ada@acme.test"}))
 	removeDecoders(t, db)
-	if err := replaceUntypedRecord(t, db, "tasks", "second", `{"Address":"ADA@acme.test"}`); err == nil {
-		bug.Errorf("the repeated address has committed, expected ErrSchemaMismatch")
-	} else {
-		requireError(t, err, table.ErrSchemaMismatch)
-	}
+	requireError(t, replaceUntypedRecord(t, db, "tasks", "second", `{"Address":"ADA@acme.test"}`), table.ErrSchemaMismatch)
 }
 
 func TestLaterReleaseRecordsDecoderOfPlainField(t *testing.T) {
@@ -97,12 +93,32 @@ func TestLaterReleaseRecordsDecoderOfPlainField(t *testing.T) {
 	requireError(t, replaceUntypedRecord(t, db, "contacts", "second", `{"Address":"ADA@acme.test"}`), table.ErrSchemaMismatch)
 }
 
-// No inference recognizes this decoder, so only BuildIndex can cause the refusal.
+// A write is refused without the marks too, so the test reads them.
 func TestBuildRecordsLostDecoder(t *testing.T) {
 	db, contacts := ledgertest.OpenDatabase(t), table.NewTable[string, contact]("tasks")
 	byAddress := table.DeclareUniqueIndex[string](contacts, "address", table.OnField("Address"))
 	requireSuccess(t, putValue(t, db, contacts, contact{"ada@acme.test"}))
 	removeDecoders(t, db)
 	requireSuccess(t, byAddress.BuildIndex(t.Context(), db, table.BuildOptions{}))
+	editFirstIndex(t, db, func(index *catalog.StoredIndex) {
+		if len(index.Decoders) != 1 || index.Decoders[0] != indexfield.DecoderCustom {
+			t.Errorf("decoders=%q, expected only DecoderCustom", index.Decoders)
+		}
+	})
 	requireError(t, replaceUntypedRecord(t, db, "tasks", "second", `{"Address":"ADA@acme.test"}`), table.ErrSchemaMismatch)
+}
+
+func TestImportKeepsMarksOfPlainFields(t *testing.T) {
+	type task struct {
+		Serial string
+		Rank   int
+	}
+	source, target, tasks := ledgertest.OpenDatabase(t), ledgertest.OpenDatabase(t), table.NewTable[string, task]("tasks", table.InGroup(Orgs))
+	table.DeclareUniqueIndex[string](tasks, "serial", table.OnField("Serial"))
+	table.DeclareUniqueIndex[int](tasks, "rank", table.OnField("Rank"))
+	requireSuccess(t, putValue(t, source, tasks, task{"SN-1", 1}))
+	var export bytes.Buffer
+	requireResult(Orgs.ExportParent(t.Context(), source, "key", &export, table.ExportOptions{}))(t)
+	requireResult(Orgs.ImportParent(t.Context(), target, "key", bytes.NewReader(export.Bytes()), table.ImportOptions{JobID: jobtest.NewID()}))(t)
+	requireSuccess(t, replaceUntypedRecord(t, target, "orgs/tasks", "second", `{"Serial":"SN-2","Rank":2}`))
 }

@@ -65,7 +65,7 @@ func (s *RunState) requireCanonicalValues(change *recordChange) error {
 			if index.Fields.IsCanonical(entry.Value, stored.Decoders) || slices.Contains(kept, entry) {
 				continue
 			}
-			if err := s.requireIndexedValue(entry); err != nil {
+			if err := s.requireIndexedValue(entry, stored.Decoders != nil); err != nil {
 				return err
 			}
 		}
@@ -74,7 +74,7 @@ func (s *RunState) requireCanonicalValues(change *recordChange) error {
 }
 
 // requireIndexedValue fails unless a stored record has the value of entry, which proves that it is canonical. That needs no validation.
-func (s *RunState) requireIndexedValue(entry catalog.IndexEntry) (err error) {
+func (s *RunState) requireIndexedValue(entry catalog.IndexEntry, hasDecoders bool) (err error) {
 	prefix := entry.Index.Prefix + entry.Value
 	if s.indexedPrefixes[prefix] {
 		return nil
@@ -84,8 +84,12 @@ func (s *RunState) requireIndexedValue(entry catalog.IndexEntry) (err error) {
 		return err
 	}
 	if len(first) == 0 {
-		return fmt.Errorf("%w: record %v has the new value %v in %v, and the table's Go type may decode that to a value with another text; write a UUID in lower case, and store any other new value with that type",
-			catalog.ErrSchemaMismatch, catalog.DescribeKey(entry.RecordKey), catalog.DescribeKey(entry.Value), entry.Index.IndexDeclaration)
+		advice := "write a UUID in lower case, and store any other new value with that type"
+		if !hasDecoders {
+			advice = "the catalog does not say whether it does, until a program with that type and this version of Ledger writes the table or calls BuildIndex"
+		}
+		return fmt.Errorf("%w: record %v has the new value %v in %v, and the table's Go type may decode that to a value with another text; %s",
+			catalog.ErrSchemaMismatch, catalog.DescribeKey(entry.RecordKey), catalog.DescribeKey(entry.Value), entry.Index.IndexDeclaration, advice)
 	}
 	if s.indexedPrefixes == nil {
 		s.indexedPrefixes = map[string]bool{}

@@ -27,13 +27,7 @@ const (
 	DecoderCustom Decoder = "custom"
 )
 
-const zeroUUID = "00000000-0000-0000-0000-000000000000"
-
-var (
-	uuidPattern = regexp.MustCompile(`^[0-9a-f]{8}(-[0-9a-f]{4}){3}-[0-9a-f]{12}$`)
-	// anyUUIDPattern also has the notations with capitals, without hyphens, in braces and as a URN.
-	anyUUIDPattern = regexp.MustCompile(`^(?i)(urn:uuid:)?\{?([0-9a-f]-?){32}\}?$`)
-)
+var uuidPattern = regexp.MustCompile(`^[0-9a-f]{8}(-[0-9a-f]{4}){3}-[0-9a-f]{12}$`)
 
 func classifyDecoder(t jsontype.Type) Decoder {
 	if !t.HasOwnDecoder() || t.Go == reflect.TypeFor[time.Time]() || t.Go == reflect.TypeFor[json.RawMessage]() {
@@ -60,7 +54,7 @@ func marshalText(value reflect.Value) string {
 }
 
 // GetDecoders returns the Decoder of each field. It returns nil if d is nil or is from ParseDefinition,
-// or if it has only DecoderPlain and no string of the value.
+// or if it has only DecoderPlain and no field of the value.
 func (d *Definition) GetDecoders() []Decoder {
 	if d == nil {
 		return nil
@@ -102,26 +96,17 @@ func MergeDecoders(stored, declared []Decoder) []Decoder {
 	return merged
 }
 
-// inferDecoder returns the Decoder that the definition of f and its text in a new record suggest.
-func (f *Field) inferDecoder(text string) Decoder {
-	switch {
-	case f.zeroText == zeroUUID || f.isValueText() && f.zeroText == "" && anyUUIDPattern.MatchString(text):
-		return DecoderUUID
-	case f.zeroText != "":
-		return DecoderCustom
-	}
-	return DecoderPlain
-}
-
 // IsCanonical reports whether the index value encoded is known to have only canonical texts, if its fields have decoders.
-// If those are nil, no program has recorded them, and it infers them.
+// If those are nil, no program has recorded them, and any field of the value may have DecoderCustom.
 func (d *Definition) IsCanonical(encoded string, decoders []Decoder) bool {
 	elements, _ := tuple.DecodeTuple(encoded) // It is a result of ComputeValues.
 	for position, element := range elements {
 		text, _ := element.(string)
-		decoder := d.fields[position].inferDecoder(text)
+		decoder := DecoderCustom
 		if position < len(decoders) {
 			decoder = decoders[position]
+		} else if d.fields[position].isInKey {
+			decoder = DecoderPlain
 		}
 		isZero := text != "" && text == d.fields[position].zeroText
 		if decoder != DecoderPlain && !isZero && (decoder != DecoderUUID || text != "" && !uuidPattern.MatchString(text)) {

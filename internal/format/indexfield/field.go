@@ -65,9 +65,6 @@ func (f *Field) getSharedPath() []step {
 	return path
 }
 
-// isValueText reports whether f is a string in the record's value.
-func (f *Field) isValueText() bool { return !f.isInKey && f.elementType == "string" }
-
 const quotedText = "quoted"
 
 var plainNamePattern = regexp.MustCompile(`^[\w-]+$`)
@@ -142,7 +139,7 @@ func NewDefinition(fields []Field) (*Definition, error) {
 	}
 	d.text = strings.Join(texts, ",")
 	if slices.ContainsFunc(fields, func(field Field) bool {
-		return field.decoder != DecoderPlain || field.isResolved && field.isValueText()
+		return field.decoder != DecoderPlain || field.isResolved && !field.isInKey
 	}) {
 		for _, field := range fields {
 			d.decoders = append(d.decoders, field.decoder)

@@ -2,7 +2,6 @@ package tenant
 
 import (
 	"encoding/json"
-	"slices"
 
 	"github.com/nuvola-fleet/ledger/internal/catalog"
 	"github.com/nuvola-fleet/ledger/internal/format/indexfield"
@@ -12,12 +11,12 @@ import (
 // in the collection line of its table. Version 0.5 ignores it there, and would refuse a new field of the line.
 const decodersPrefix = "decoders/"
 
-// formatDecoders returns the members for those of indexes that have a field which the Go type of table decodes itself.
+// formatDecoders returns the members for those of indexes whose decoders table has.
 func formatDecoders(table *catalog.StoredTable, indexes []indexIdentity) map[string][]json.RawMessage {
 	members := map[string][]json.RawMessage{}
 	for _, index := range indexes {
 		stored := table.FindIndex(index.Name)
-		if stored == nil || !slices.ContainsFunc(stored.Decoders, func(decoder indexfield.Decoder) bool { return decoder != indexfield.DecoderPlain }) {
+		if stored == nil {
 			continue
 		}
 		for _, decoder := range stored.Decoders {
