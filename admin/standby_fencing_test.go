@@ -13,6 +13,8 @@ import (
 	"github.com/nuvola-fleet/ledger/admin"
 	"github.com/nuvola-fleet/ledger/internal/engine"
 	"github.com/nuvola-fleet/ledger/internal/format/codec"
+	"github.com/nuvola-fleet/ledger/internal/format/head"
+	"github.com/nuvola-fleet/ledger/internal/lab/knownbug"
 	"github.com/nuvola-fleet/ledger/objectstore"
 	"github.com/nuvola-fleet/ledger/objectstore/memstore"
 )
@@ -141,6 +143,26 @@ func TestRefusedReturnKeepsClaimOfEarlierRelease(t *testing.T) {
 		for range 2 {
 			requireError(t, "the return to the primary", admin.SetReadOnly(ctx, primary, false), admin.ErrReplacedByStandby)
 			requireRefusedPromotion(t, store, admin.PromoteOptions{Primary: primary})
+		}
+	})
+}
+
+// The test sends the requests of SetReadOnly(false) of version 0.5, which opens only a database of format 3.
+func TestReadOnlyOffOfVersion05LeavesOneWriter(t *testing.T) {
+	expectation := knownbug.ExpectFailure(t, "promotion-leaves-two-writers")
+	synctest.Test(t, func(t *testing.T) {
+		ctx, store := t.Context(), memstore.NewStore()
+		primary := openDatabase(t, memstore.NewStore(), createInFormat3)
+		copyOnce(t, store, primary)
+		_, promoted := promoteStandby(t, store, admin.PromoteOptions{Primary: primary})
+		e := engine.UnwrapHandle(primary)
+		view, err := e.GetReader().Partitions.LoadHead(ctx, head.ReadOnlySequenceKey, e.GetReader().Partitions.RequireFresh())
+		mustSucceed(t, err)
+		sequence := view.GetReadOnlySequence(view.GetReadOnlyVersion(), false)
+		mustSucceed(t, e.RaiseFence(ctx, sequence))
+		mustSucceed(t, e.RaiseFence(ctx, head.NewReadOnlyFence(sequence, false)))
+		if count := countWritableDatabases(t, primary, promoted); count != 1 {
+			expectation.Errorf("writableCount=%d, expected 1", count)
 		}
 	})
 }

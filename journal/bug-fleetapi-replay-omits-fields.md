@@ -6,4 +6,6 @@
 
 **Cause.** This version keeps them out of idempotency records, which a member's erasure does not remove. Version 0.5 returns the record verbatim.
 
-**Not fixed.** Storing them again would let them outlast an erasure, which is worse. The changelog has an upgrade step. No Go test shows it, because it needs the program of version 0.5.
+**Not fixed.** Storing them again would let them outlast an erasure, which is worse. Version 0.5 answers with the stored bytes, so those either have the two fields or the answer lacks them. The changelog has an upgrade step.
+
+**Test.** `TestReplayByVersion05HasEmail` reads the record as that version does, and is expected to fail.

@@ -26,7 +26,11 @@ A claim of version 0.5 counts as final until a later fence ends it, because its 
 **Second fix.** A model-run test found that a refused `read-only off` had already taken a new sequence number, so the next `read-only on` ended such a claim.
 The refusal now comes first, and makes the claim final (`TestRefusedReturnKeepsClaimOfEarlierRelease`).
 
-**What remains.** Nothing can fence a primary that the promoter cannot reach. Another database at its location counts as such a primary: a refusal would block the promotion after a loss, and the result reports no fence (`TestForcedPromotionBesideOtherDatabaseReportsNoFence`). `read-only off` of version 0.5 ignores the claim, and so does its `--force`.
+**What remains.** Nothing can fence a primary that the promoter cannot reach. Another database at its location counts as such a primary: a refusal would block the promotion after a loss, and the result reports no fence (`TestForcedPromotionBesideOtherDatabaseReportsNoFence`).
+
+**Still open.** `read-only off` of version 0.5 ignores the claim, and so does its `--force`. That command reads only the marker and the heads, and raises the fence above whatever they have.
+A fence only rises, and so does the role in the marker. A state that stops the command would therefore be permanent, and `read-only off --force` could not return to the primary after the loss of its standby.
+Version 0.5 cannot open a finalized database. `TestReadOnlyOffOfVersion05LeavesOneWriter` is expected to fail.
 
 **Tests.** `TestReachablePrimaryHasOneSuccessorWithForce`, `TestPausedPromotionAndReturnToPrimaryLeaveOneWriter` and `TestForcedPromotionFencesWhatItReaches`.
 

@@ -9,6 +9,7 @@ import (
 	"github.com/nuvola-fleet/ledger"
 	"github.com/nuvola-fleet/ledger/examples/fleetapi/service"
 	"github.com/nuvola-fleet/ledger/internal/lab/jobtest"
+	"github.com/nuvola-fleet/ledger/internal/lab/knownbug"
 	"github.com/nuvola-fleet/ledger/table"
 )
 
@@ -64,6 +65,22 @@ func TestIdempotencyRecordsHaveNoPersonalData(t *testing.T) {
 			if result := string(commit.Result); err != nil || !commit.IsReplay || strings.Contains(result, "@") || strings.Contains(result, "Lovelace") {
 				t.Errorf("result=%s isReplay=%v err=%v, expected a replay without the email and the name", result, commit.IsReplay, err)
 			}
+		}
+	})
+}
+
+// An instance of version 0.5 answers a repeated request with the stored result.
+func TestReplayByVersion05HasEmail(t *testing.T) {
+	expectation := knownbug.ExpectFailure(t, "fleetapi-replay-omits-fields")
+	runWithFixture(t, 1, func(t *testing.T, f *fixture) {
+		const email = "ada@example.com"
+		f.expectStatus(http.StatusCreated, f.acme, "POST /v1/orgs/acme/members", `{"name":"Lovelace","email":"`+email+`"}`, "Idempotency-Key: call")
+		commit, err := f.instances[0].RunTransaction(t.Context(), func(*ledger.Tx) error { return nil }, ledger.WithIdempotencyKey("call"), orgGroup.WithIdempotencyParent("acme"))
+		if err != nil || !commit.IsReplay {
+			t.Fatalf("isReplay=%v err=%v, expected a replay", commit.IsReplay, err)
+		}
+		if !strings.Contains(string(commit.Result), email) {
+			expectation.Errorf("result=%s, expected the email", commit.Result)
 		}
 	})
 }

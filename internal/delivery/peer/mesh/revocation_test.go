@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/nuvola-fleet/ledger/internal/lab/knownbug"
 	"github.com/nuvola-fleet/ledger/internal/policy"
 )
 
@@ -20,6 +21,29 @@ func TestRevocationOfMostMembersEndsInTime(t *testing.T) {
 			member.isReadOnly.Store(true)
 		}
 		t.Logf("%d revoked members are removed after %v", len(revoked), f.waitForRoster(writers, 75*time.Second))
+	})
+}
+
+// A third member joins 25 s after the others, so its predecessor checks it 25 s after that one has given its own proof.
+func TestRevocationBeforeThatOfPredecessorEndsInTime(t *testing.T) {
+	expectation := knownbug.ExpectFailure(t, "revoked-members-keep-access")
+	runFleet(t, 2, func(t *testing.T, f *testFleet) {
+		time.Sleep(25 * time.Second)
+		revoked := f.startInstances(1)[0]
+		f.waitForRoster(f.instances, 20*time.Second)
+		time.Sleep(5 * time.Second)
+		writer, _ := f.separateMember(revoked.membership.listSuccessors(1)[0].ID)
+		predecessor, _ := f.separateMember(writer.membership.listSuccessors(1)[0].ID)
+		revoked.isReadOnly.Store(true)
+		const interval = 45 * time.Second
+		time.Sleep(interval)
+		predecessor.isReadOnly.Store(true)
+		duration := interval + f.waitUntil("the first revoked member is removed", 75*time.Second, func() bool {
+			return !slices.Contains(writer.view.Load().ids, revoked.GetSelf())
+		})
+		if duration > 75*time.Second {
+			expectation.Errorf("duration=%v, expected at most 75 s", duration)
+		}
 	})
 }
 
