@@ -95,7 +95,7 @@ func ImportRecords(ctx context.Context, store objectstore.Store, input io.ReadSe
 		if report.RecordCount = job.recordCount; report.RecordCount == 0 {
 			return nil
 		}
-		request := load.Request{ID: options.JobID, Kind: load.KindLoad, InputDigest: job.digest[:]}
+		request := load.Request{ID: options.JobID, Kind: load.KindLoad, InputDigest: job.digest[:], FollowsSource: job.hasTables}
 		switch earlier, err := request.FindJob(ctx, client); {
 		case earlier != nil && earlier.State == jobs.StateCompleted:
 			report.IsBulkLoad, report.ResumedCount = true, job.recordCount

@@ -125,7 +125,7 @@ func (j *restoreJob) newRequest(ctx context.Context) (request load.Request, err 
 	}
 	digest := sha256.Sum256(input)
 	parameters, err := json.Marshal(restoreParameters{passCount, laterPassCount})
-	return load.Request{ID: j.options.JobID, Kind: load.KindRestore, InputDigest: digest[:], Parameters: parameters}, cmp.Or(err, j.plan.checkPlan())
+	return load.Request{ID: j.options.JobID, Kind: load.KindRestore, InputDigest: digest[:], Parameters: parameters, FollowsSource: true}, cmp.Or(err, j.plan.checkPlan())
 }
 
 // selectPasses applies the parameters of job. Its first call may have seen a later backup than this one.
@@ -141,6 +141,9 @@ func (j *restoreJob) selectPasses(ctx context.Context, job *load.Job) (err error
 	}
 	if readPassCount > len(j.passes) {
 		return fmt.Errorf("%w: job %q reads pass %d, and the source has %d passes", ledger.ErrJobIDReused, job.ID, readPassCount-1, len(j.passes))
+	}
+	if parameters.LaterPassCount > 0 && !j.plan.History && !j.passes[readPassCount-1].HasEarlierErasedKeys {
+		return errUnlistedErasures
 	}
 	j.laterPassCount, j.laterErasedKeys = parameters.LaterPassCount, map[removal.KeyDigest]uint64{}
 	for _, start := range j.passes[parameters.PassCount:readPassCount] {

@@ -19,6 +19,9 @@ import (
 // ErrStateErased is the ErrHistoryUnavailable of [RestoreDatabase] for a state with a value whose erasure is in a later backup.
 var ErrStateErased = fmt.Errorf("%w: a later backup has an erasure of values that the selected state has", ledger.ErrHistoryUnavailable)
 
+// errUnlistedErasures is the ErrStateErased for later backups that may have an erasure.
+var errUnlistedErasures = fmt.Errorf("%w, or may have one: backups without history by version 0.5 or earlier list no erased key, until this version adds one to that source", ErrStateErased)
+
 // laterErasures applies the erasures of the passes after the restored ones to the versions of one part. It removes those that had ended
 // in the restored state, and refuses a current one: a record cannot leave that state without its index entries, counts and sums.
 type laterErasures struct {

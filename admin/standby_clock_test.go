@@ -12,8 +12,10 @@ import (
 	"github.com/nuvola-fleet/ledger/admin"
 	"github.com/nuvola-fleet/ledger/internal/base/config"
 	"github.com/nuvola-fleet/ledger/internal/lab/knownbug"
+	"github.com/nuvola-fleet/ledger/ledgertest"
 	"github.com/nuvola-fleet/ledger/objectstore"
 	"github.com/nuvola-fleet/ledger/objectstore/memstore"
+	"github.com/nuvola-fleet/ledger/table"
 )
 
 func useSlowClock(c *config.Config) {
@@ -92,6 +94,31 @@ func TestCommitOfSlowClockFollowsLostCommitsOfSource(t *testing.T) {
 				t.Errorf("%s: timestamp=%d, expected one above %d", name, later, lost)
 			}
 		})
+	}
+}
+
+// The source's clock is ahead by what the store's time tolerates, or by so much that it is corrected. The new holder's clock is behind.
+func TestLeaseTokenFollowsLostTokenOfFastClock(t *testing.T) {
+	leases := table.NewLeaseTable[string]("leases")
+	for name, prepareCopy := range copyPreparers {
+		for _, offset := range []time.Duration{0, 2 * time.Second, time.Hour} {
+			synctest.Test(t, func(t *testing.T) {
+				primary, copied := ledgertest.NewDatabase(t), ledgertest.NewDatabase(t)
+				primary.EnableStoreTime()
+				copied.EnableStoreTime()
+				source := primary.OpenInstance()
+				mustSucceed(t, getError(leases.AcquireLease(t.Context(), source.DB, "other", "source", time.Minute)))
+				finishCopy := prepareCopy(t, source.DB, copied.GetStore())
+				source.SetClockOffset(offset)
+				lost, err := leases.AcquireLease(t.Context(), source.DB, "leader", "source", time.Minute)
+				mustSucceed(t, err)
+				finishCopy()
+				later, err := leases.AcquireLease(t.Context(), openDatabase(t, copied.GetStore(), useSlowClock), "leader", "copy", time.Minute)
+				if err != nil || later.Token <= lost.Token {
+					t.Errorf("%s, offset=%v: token=%d err=%v, expected a token above %d", name, offset, later.Token, err, lost.Token)
+				}
+			})
+		}
 	}
 }
 

@@ -24,8 +24,11 @@ A refused restore had also left the other parts in its location, with the index 
 
 **Third fix.** A backup without history by version 0.5 does not list the erasures of single keys. The first pass of this version now lists all since pass 0, from the erasure log of the source.
 
-**What remains.** A joined floor refuses every state that has a value in its range. Until that pass, the backup has no trace of those erasures, and `--until` returns their values. Refusing every such restore was rejected, as above.
+**Fourth fix.** Until that pass, the backup has no trace of those erasures, and `--until` returned their values. Such a restore is now refused, whether or not a key was erased.
+One more backup ends that, and `--keep-erased` serves if the source is lost. Refusing only the states with a key that a later pass changes would need the keys of all those passes in memory, and would refuse nearly every state too.
 
-**Test.** `TestEarlierRestoreReturnsNoErasedValue`, which fails on version 0.5. `TestEarlierRestoreFindsErasureThatVersion05HasNotListed` is expected to fail before that pass, and failed after it too.
+**What remains.** A joined floor refuses every state that has a value in its range.
+
+**Tests.** `TestEarlierRestoreReturnsNoErasedValue`, which fails on version 0.5, `TestEarlierRestoreFindsErasureThatVersion05HasNotListed` and `TestEarlierRestoreOfVersion05NeedsLaterBackupOrKeepErased`.
 
 **Cost.** Such a restore also reads the later increments once, and is refused more often: in `TestRestoreAsOfBesideRemovalsIsExactOrRefused`, where a quarter of the calls are erasures, for most states.

@@ -49,6 +49,8 @@ type Request struct {
 	Parameters json.RawMessage
 	// FormatVersion is the storage format of the database, from 3, or 0 for the current one.
 	FormatVersion int
+	// FollowsSource means that the input is a state of another database, which may have issued later fencing tokens.
+	FollowsSource bool
 }
 
 // Runner stores the partitions of job, and returns their start keys. Any count of processes may run it at once.
@@ -100,6 +102,11 @@ func (r Request) startJob(ctx context.Context, client *storeio.Client) (*Job, er
 	}
 	if exists {
 		return nil, errLocationInUse
+	}
+	if r.FollowsSource { // The clocks of the heads start at the time of the record.
+		if err := client.WaitForEarlierTimestamps(ctx); err != nil {
+			return nil, err
+		}
 	}
 	encoded, err := json.Marshal(r.newRecord())
 	if err == nil {

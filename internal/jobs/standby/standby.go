@@ -360,6 +360,9 @@ func (r *Replica) Promote(ctx context.Context, primary *Primary) error {
 		func(ctx context.Context) error {
 			minClock := timestamp
 			if primary == nil { // Later commits must also follow the lost ones, whose timestamps may be fencing tokens.
+				if err := client.WaitForEarlierTimestamps(ctx); err != nil {
+					return err
+				}
 				minClock = max(minClock, r.partitions.Settings.GetWallMicros())
 			}
 			return jobs.AdvanceClocks(ctx, r.engine, keyrange.Set{{}}, minClock)
