@@ -1,11 +1,17 @@
-# After 256 drops, `BuildIndex` skips a table that has never been written
+# After 256 drops, `BuildIndex` skipped a table that had never been written
 
-**Open. Found by** a model's reading of the code, and reproduced by a test.
+**Found by** a model's reading of the code, and reproduced by a test.
 
-**Symptom.** `BuildIndex` returns nil. An older release then writes the table first, and lookups get `ErrIndexNotReady` until the next `BuildIndex`. `DropIndex` skips such a table too.
+**Symptom.** `BuildIndex` returned nil. An older release then wrote the table first, and lookups got `ErrIndexNotReady` until the next `BuildIndex`. `DropIndex` skipped such a table too.
 
 **Cause.** The catalog names the last 256 dropped tables. Once that list is full, any absent table may have been dropped, and registering one [locks out its next release](bug-build-recreates-dropped-table.md).
 
-**Considered, by reasoning.** Digests of the earlier names only move the bound, because the catalog is one value. A key for each dropped table would be exact, but version 0.5 neither writes those nor has kept the names.
+| Option | Verdict |
+| --- | --- |
+| Digests of the earlier names in the catalog | They only move the bound, because the catalog is one value |
+| A key for each dropped table | Version 0.5 neither writes those nor has kept the names |
+| **Search the records of the jobs** | Chosen. Every drop from version 0.5 has one that stays, and its digest of the input confirms a name |
 
-**Test.** `TestBuildRegistersNewTableAfterManyDrops` is expected to fail.
+**Cost.** With a full list, `BuildIndex` and `DropIndex` of an absent table that is not in it read the record of every job. `BuildIndex` reads the catalog once more.
+
+**Tests.** `TestBuildRegistersNewTableAfterManyDrops` was the expected failure. `TestDropIndexRegistersNewTableAfterManyDrops` failed before too.

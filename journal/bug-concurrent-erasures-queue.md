@@ -22,3 +22,8 @@
 | 32 drops | 244 s | 12 s |
 
 **Tests.** Both in `concurrent_jobs_test.go` failed before the fix.
+
+| Real processes on a busy machine, after the fix, one run each | The last call returned after |
+| --- | --- |
+| 200 erasures from one instance, and 50 from each of 4 | 12 s, 14 s |
+| 32 drops from one instance, and 8 from each of 4 | 14 s, 25 s |

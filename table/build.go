@@ -27,10 +27,7 @@ func (x *Index[I, K, V]) BuildIndex(ctx context.Context, db *ledger.DB, options 
 func buildIndex(ctx context.Context, db *ledger.DB, d *catalog.IndexDeclaration, options BuildOptions) error {
 	e := engine.UnwrapHandle(db)
 	return e.RunUnboundedOperation(ctx, "build_index", func(ctx context.Context) error {
-		if err := schema.WaitBeforeRegistration(ctx, e, d.Table, options); err != nil {
-			return err
-		}
-		isRegistered, err := schema.RegisterNewTable(ctx, e, d.Table)
+		isRegistered, err := schema.RegisterNewTable(ctx, e, d.Table, options)
 		if err != nil || !isRegistered {
 			return err
 		}

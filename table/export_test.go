@@ -62,7 +62,7 @@ func RecordTableDrops(ctx context.Context, db *ledger.DB, count int) error {
 
 // RegisterTable records table in the catalog, and caches that, as the first write of db does.
 func RegisterTable(ctx context.Context, db *ledger.DB, table Declaration) error {
-	_, err := schema.RegisterNewTable(ctx, engine.UnwrapHandle(db), table.getDeclaration())
+	_, err := schema.RegisterNewTable(ctx, engine.UnwrapHandle(db), table.getDeclaration(), BuildOptions{RefuseOlderWriters: true})
 	return err
 }
 

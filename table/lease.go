@@ -60,7 +60,9 @@ type leaseRecord struct {
 
 // NewLeaseTable declares a table of leases. It shares its name space with other tables. K is any type that package tuple supports.
 func NewLeaseTable[K any](name string, options ...Option) *LeaseTable[K] {
-	return &LeaseTable[K]{NewTable[leaseKey[K], leaseRecord](name, options...)}
+	records := NewTable[leaseKey[K], leaseRecord](name, options...)
+	records.declaration.HasLeases = true
+	return &LeaseTable[K]{records}
 }
 
 // GetName returns the name of the table, as RestoreOptions.Exclude takes it.

@@ -1,8 +1,10 @@
 package table_test
 
 import (
+	"context"
 	"errors"
 	"fmt"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 
@@ -15,20 +17,68 @@ import (
 )
 
 func TestBuildRegistersNewTableAfterManyDrops(t *testing.T) {
-	bug := knownbug.ExpectFailure(t, "build-skips-new-table")
 	for _, dropCount := range []int{255, 256} {
 		ctx, db := t.Context(), ledgertest.OpenDatabase(t)
 		requireSuccess(t, table.RecordTableDrops(ctx, db, dropCount))
 		byRank := table.DeclareIndex[string](table.NewTable[int, rankedTask]("tasks"), "rank", table.OnField("Rank"))
 		requireSuccess(t, byRank.BuildIndex(ctx, db, table.BuildOptions{}))
 		_ = insertZeroValue(t, db, table.NewTable[int, rankedTask]("tasks"), 1) // A registered index refuses this older release.
-		if _, err := byRank.LoadRange(ctx, db, table.Query{}); dropCount == 256 && errors.Is(err, table.ErrIndexNotReady) {
-			bug.Errorf("LoadRange: %v, expected a ready index after BuildIndex", err)
-		} else {
-			requireSuccess(t, err)
-		}
+		requireResult(byRank.LoadRange(ctx, db, table.Query{}))(t)
 		requireSuccess(t, byRank.BuildIndex(ctx, db, table.BuildOptions{}))
 		requireResult(byRank.LoadRange(ctx, db, table.Query{}))(t)
+	}
+}
+
+func TestDropIndexRegistersNewTableAfterManyDrops(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx, db, tasks := t.Context(), ledgertest.OpenDatabase(t), table.NewTable[int, rankedTask]("tasks")
+		byRank := table.DeclareIndex[string](tasks, "rank", table.OnField("Rank"))
+		requireSuccess(t, table.RecordTableDrops(ctx, db, 256))
+		requireSuccess(t, tasks.DropIndex(ctx, db, "rank", jobtest.WithNewID()))
+		requireSuccess(t, insertZeroValue(t, db, tasks, 1))
+		requireError(t, getError(byRank.LoadRange(ctx, db, table.Query{})), table.ErrIndexDropped)
+	})
+}
+
+// Each erasure stops before each of its commits in turn.
+func TestLogAndGroupOfInterruptedErasureAreFoundAfterManyErasures(t *testing.T) {
+	const collectionCount = 3
+	errCrash := errors.New("simulated crash")
+	for flipNumber, isInterrupted := 1, true; isInterrupted; flipNumber++ {
+		synctest.Test(t, func(t *testing.T) {
+			type remainingFlipsKey struct{}
+			db := ledgertest.OpenDatabase(t, func(c *config.Config) {
+				c.MaxErasureFloorCount, c.BeforeFlip = 1, func(ctx context.Context) error {
+					if remaining, found := ctx.Value(remainingFlipsKey{}).(*atomic.Int64); found && remaining.Add(-1) <= 0 {
+						return errCrash
+					}
+					return nil
+				}
+			})
+			interruptErasure := func(erase func(context.Context) error) {
+				var remaining atomic.Int64
+				remaining.Store(int64(flipNumber))
+				if err := erase(context.WithValue(t.Context(), remainingFlipsKey{}, &remaining)); err != nil {
+					requireError(t, err, errCrash)
+				} else {
+					isInterrupted = false
+				}
+			}
+			for index := range collectionCount {
+				group := table.NewGroup[string](fmt.Sprint("orgs", index))
+				log, grouped := table.NewLog[string, int](fmt.Sprint("events", index)), table.NewLog[string, int]("audit", table.InGroup(group))
+				requireResult(commitWrites(t, db, func(tx *ledger.Tx) {
+					log.AppendRecord(tx, "acme", 1)
+					grouped.AppendRecord(tx, "acme", 1)
+				}))(t)
+				interruptErasure(func(ctx context.Context) error { return log.EraseStream(ctx, db, "acme", jobtest.WithNewID()) })
+				interruptErasure(func(ctx context.Context) error { return group.EraseParent(ctx, db, "acme", jobtest.WithNewID()) })
+			}
+			for index := 0; index < collectionCount && isInterrupted; index++ {
+				requireResult(table.OpenCollection(t.Context(), db, fmt.Sprint("events", index), table.KindLog))(t)
+				requireResult(table.OpenGroup(t.Context(), db, fmt.Sprint("orgs", index)))(t)
+			}
+		})
 	}
 }
 

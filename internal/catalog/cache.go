@@ -24,8 +24,9 @@ import (
 // Cache is the newest catalog that one instance has seen.
 type Cache struct {
 	Newest atomic.Pointer[Catalog]
-	// registrationLock keeps the instance's calls from racing to register tables.
+	// registrationLock keeps the instance's calls from racing to commit the edits in pending.
 	registrationLock *semaphore.Weighted
+	pending          pendingEdits
 	// BuildLock keeps its writes from racing to build the indexes of empty tables.
 	BuildLock      *semaphore.Weighted
 	initialization sync.Once

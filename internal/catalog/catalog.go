@@ -67,6 +67,8 @@ type StoredTable struct {
 	SchemaChanges recordvalue.ChangeList `json:"schema_changes,omitzero"`
 	// Float64Positions has the elements of the key that a writer has declared as float64.
 	Float64Positions []int `json:"float64_positions,omitempty"`
+	// HasLeases means that a writer has declared the table as a table.LeaseTable.
+	HasLeases bool `json:"has_leases,omitempty"`
 	// DropVersion, if set, is the version of the catalog in which DropTable began.
 	DropVersion uint64 `json:"drop_version,omitempty"`
 	// StaleManifestVersion, if set, is the version that has removed an index whose values the manifests still have.
@@ -131,7 +133,7 @@ func (t *StoredTable) FindIndex(name string) *StoredIndex {
 }
 
 func (c *Catalog) AddTable(d *TableDeclaration) {
-	table := &StoredTable{KeyType: d.KeyType, Float64Positions: d.Float64Positions}
+	table := &StoredTable{KeyType: d.KeyType, Float64Positions: d.Float64Positions, HasLeases: d.HasLeases}
 	if d.Values != nil {
 		table.SchemaVersion = d.Values.Version
 		table.SchemaChanges.AddChanges(d.Values)
@@ -153,9 +155,11 @@ func (c *Catalog) DeleteTable(name string) {
 	c.DroppedTables = names[max(len(names)-maxDroppedTableCount, 0):]
 }
 
-// IsTableNew reports whether c lacks the table called name, and proves that it has never been dropped.
-func (c *Catalog) IsTableNew(name string) bool {
-	return c.Tables[name] == nil && len(c.DroppedTables) < maxDroppedTableCount && !slices.Contains(c.DroppedTables, name)
+// IsTableNewSince reports whether c lacks the table called name, and proves that it has not been dropped after version.
+func (c *Catalog) IsTableNewSince(name string, version uint64) bool {
+	// Each drop ends in a version of its own.
+	hasAllNames := len(c.DroppedTables) < maxDroppedTableCount || version != 0 && c.Version < version+maxDroppedTableCount
+	return c.Tables[name] == nil && hasAllNames && !slices.Contains(c.DroppedTables, name)
 }
 
 func (c *Catalog) AddIndex(table *StoredTable, d *IndexDeclaration, state tabletype.IndexState) {

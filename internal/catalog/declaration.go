@@ -149,6 +149,8 @@ type TableDeclaration struct {
 	ComputeValues func(record tree.Entry, indexes []*BoundIndex) ([][]string, error)
 	// HasCopiedValues means that ComputeValues returns the values of an export or an earlier state, and calls no function.
 	HasCopiedValues bool
+	// HasLeases means that d is that of a table.LeaseTable.
+	HasLeases bool
 	// IsUntyped means that the values of writes are not from the table's Go type.
 	IsUntyped bool
 	// Values merges a put with the old record. It is nil if the value type has no fields or elements.

@@ -15,6 +15,7 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
 	"github.com/nuvola-fleet/ledger/internal/format/tree"
 	"github.com/nuvola-fleet/ledger/internal/format/tupletext"
+	"github.com/nuvola-fleet/ledger/internal/jobs"
 	"github.com/nuvola-fleet/ledger/internal/read"
 	"github.com/nuvola-fleet/ledger/table/tabletype"
 	"github.com/nuvola-fleet/ledger/tuple"
@@ -145,9 +146,21 @@ func (s *CollectionSearch) searchHistory(ctx context.Context, prefix string) (er
 	return err
 }
 
-// ListErasedPrefixes returns the prefixes, of streams and parents, that start with prefix and that the history floors record
-// as erased. Nothing else names one whose erasure was interrupted between the removal of its versions and of their copies.
+// ListErasedPrefixes returns the prefixes, of streams and parents, that start with prefix and that the history floors or the unfinished
+// jobs record as erased. Nothing else names one whose erasure was interrupted between the removal of its versions and of their copies.
 func (s *CollectionSearch) ListErasedPrefixes(ctx context.Context, prefix string) (prefixes []string, err error) {
+	// A joined floor has only the start of its first erasure.
+	err = jobs.ListJobs(ctx, s.Engine, false, func(job *jobs.Job) bool {
+		for _, keys := range job.Scope {
+			if (job.Kind == jobs.KindEraseStream || job.Kind == jobs.KindEraseParent) && strings.HasPrefix(keys.Start, prefix) {
+				prefixes = append(prefixes, keys.Start)
+			}
+		}
+		return true
+	})
+	if err != nil {
+		return nil, err
+	}
 	partitions := s.Engine.GetResolver().Partitions
 	segments, err := partitions.LoadRange(ctx, keyrange.ForPrefix(prefix), partitions.RequireFresh())
 	for _, segment := range segments {

@@ -10,35 +10,25 @@ import (
 )
 
 // The catalog records what a writer without the table's Go type needs to know of it: StoredTable.SchemaVersion, StoredTable.SchemaChanges,
-// StoredTable.Float64Positions and StoredIndex.Decoders. Version 0.5 drops them when it changes the catalog, so each write restores what is missing.
+// StoredTable.Float64Positions, StoredTable.HasLeases and StoredIndex.Decoders. Version 0.5 drops them when it changes the catalog, so each write restores what is missing.
 
 // RecordNotation returns when the catalog has schemaVersion, or a higher one, and what d knows of its keys and indexes.
 func RecordNotation(ctx context.Context, e *engine.Engine, d *TableDeclaration, schemaVersion uint64) error {
-	cache := GetCatalogCache(e)
 	isRecorded := func(c *Catalog) bool {
 		table, err := c.GetTable(d) // After a drop, the fence refuses the write.
-		return err != nil || table.SchemaVersion >= schemaVersion && (c.isFull() || table.SchemaChanges.HasVersionOf(d.Values)) &&
+		return err != nil || table.SchemaVersion >= schemaVersion && (c.isFull() || table.SchemaChanges.HasVersionOf(d.Values) && (table.HasLeases || !d.HasLeases)) &&
 			!slices.ContainsFunc(d.GetIndexes(), func(index *IndexDeclaration) bool { return c.needsDecoders(table, index) }) &&
 			!slices.ContainsFunc(d.Float64Positions, func(position int) bool { return !slices.Contains(table.Float64Positions, position) })
 	}
-	if isRecorded(cache.Newest.Load()) {
+	if isRecorded(GetCatalogCache(e).Newest.Load()) {
 		return nil
 	}
-	if err := cache.registrationLock.Acquire(ctx, 1); err != nil {
-		return err
-	}
-	defer cache.registrationLock.Release(1)
-	if isRecorded(cache.Newest.Load()) {
-		return nil
-	}
-	_, err := UpdateCatalog(ctx, e, func(c *Catalog) (bool, error) {
-		if isRecorded(c) {
-			return false, nil
-		}
+	edit := &sharedEdit{func(c *Catalog) bool { return !isRecorded(c) }, func(c *Catalog) {
 		table := c.Tables[d.Name]
 		table.SchemaVersion = max(table.SchemaVersion, schemaVersion)
 		if !c.isFull() {
 			table.SchemaChanges.AddChanges(d.Values)
+			table.HasLeases = table.HasLeases || d.HasLeases
 		}
 		table.Float64Positions = slices.Compact(slices.Sorted(slices.Values(slices.Concat(table.Float64Positions, d.Float64Positions))))
 		for _, index := range d.GetIndexes() {
@@ -47,12 +37,12 @@ func RecordNotation(ctx context.Context, e *engine.Engine, d *TableDeclaration, 
 				stored.Decoders = indexfield.MergeDecoders(stored.Decoders, index.Fields.GetDecoders())
 			}
 		}
-		return true, nil
-	})
-	return engine.HideUnknownOutcome(err) // The caller has not sent its own writes.
+	}}
+	_, err := edit.commitEdit(ctx, e)
+	return err
 }
 
-// isFull reports whether c has no room for what only lets an untyped write accept more: StoredTable.SchemaChanges, and decoders that are all plain.
+// isFull reports whether c has no room for what only lets an untyped write or a job accept more: StoredTable.SchemaChanges, StoredTable.HasLeases, and decoders that are all plain.
 func (c *Catalog) isFull() bool { return c.storedSize > maxGrownSize }
 
 // needsDecoders reports whether c is to record the decoders of d, which is an index of table.

@@ -18,9 +18,8 @@ func RegisterTable(ctx context.Context, e *engine.Engine, d *TableDeclaration) (
 	return registerTable(ctx, e, d, func(c *Catalog) bool { return c.Tables[d.Name] == nil })
 }
 
-// RegisterNewTable is RegisterTable that leaves a table absent if it may have been dropped.
-func RegisterNewTable(ctx context.Context, e *engine.Engine, d *TableDeclaration) (*Catalog, error) {
-	isNew := func(c *Catalog) bool { return c.IsTableNew(d.Name) }
+// RegisterNewTable is RegisterTable that leaves d absent unless isNew accepts the catalog.
+func RegisterNewTable(ctx context.Context, e *engine.Engine, d *TableDeclaration, isNew func(*Catalog) bool) (*Catalog, error) {
 	if c, err := LoadCatalog(ctx, e); err != nil || !isNew(c) {
 		return c, err
 	}
@@ -28,12 +27,7 @@ func RegisterNewTable(ctx context.Context, e *engine.Engine, d *TableDeclaration
 }
 
 func registerTable(ctx context.Context, e *engine.Engine, d *TableDeclaration, isNeeded func(*Catalog) bool) (*Catalog, error) {
-	cache := GetCatalogCache(e)
-	if err := cache.registrationLock.Acquire(ctx, 1); err != nil {
-		return nil, err
-	}
-	defer cache.registrationLock.Release(1)
-	if c := cache.Newest.Load(); c != nil && !isNeeded(c) {
+	if c := GetCatalogCache(e).Newest.Load(); c != nil && !isNeeded(c) {
 		return c, nil
 	}
 	var formatErr error
@@ -42,17 +36,13 @@ func registerTable(ctx context.Context, e *engine.Engine, d *TableDeclaration, i
 			return nil, formatErr
 		}
 	}
-	c, err := UpdateCatalog(ctx, e, func(c *Catalog) (bool, error) {
-		if !isNeeded(c) {
-			return false, nil
-		}
+	edit := &sharedEdit{isNeeded, func(c *Catalog) {
 		// Version 0.4 compatibility: it cannot maintain an aggregate, so BuildIndex adds those after the finalization.
 		if c.AddTable(d); formatErr != nil {
 			c.Tables[d.Name].Indexes = slices.DeleteFunc(c.Tables[d.Name].Indexes, (*StoredIndex).IsAggregate)
 		}
-		return true, nil
-	})
-	return c, engine.HideUnknownOutcome(err) // The caller has not sent its own writes.
+	}}
+	return edit.commitEdit(ctx, e)
 }
 
 // AddTables registers those of declarations that the catalog lacks, in the transaction of a job.

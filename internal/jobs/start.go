@@ -50,6 +50,11 @@ func (r Request) newRecord() Record {
 	return Record{ID: r.ID, Kind: r.Kind, State: StateRunning, ScopeDigest: computeDigest(bounds...), InputDigest: computeDigest(r.ID, string(r.Parameters), r.InputDigest)}
 }
 
+// HasParameters reports whether r is the job of a Request with parameters, and without an InputDigest.
+func (r Record) HasParameters(parameters json.RawMessage) bool {
+	return r.InputDigest == Request{ID: r.ID, Parameters: parameters}.newRecord().InputDigest
+}
+
 func computeDigest(parts ...string) string {
 	digest := sha256.New()
 	for _, part := range parts {

@@ -135,18 +135,6 @@ func closeIndex(ctx context.Context, e *engine.Engine, prefix string, version ui
 	return maxClock, err
 }
 
-// RegisterNewTable is catalog.RegisterNewTable as a step. It reports whether the catalog has d. If not, the next write registers d with its indexes.
-func RegisterNewTable(ctx context.Context, e *engine.Engine, d *catalog.TableDeclaration) (isRegistered bool, err error) {
-	err = catalog.RunStep(ctx, e, func(ctx context.Context) error {
-		c, err := catalog.RegisterNewTable(ctx, e, d)
-		if isRegistered = err == nil && c.Tables[d.Name] != nil; isRegistered {
-			return c.CheckKeyType(d)
-		}
-		return err
-	})
-	return isRegistered, err
-}
-
 // RecordNotation is catalog.RecordNotation as a step. It does nothing in a read-only database, where no write needs the notation.
 func RecordNotation(ctx context.Context, e *engine.Engine, d *catalog.TableDeclaration) error {
 	err := catalog.RunStep(ctx, e, func(ctx context.Context) error { return catalog.RecordNotation(ctx, e, d, 0) })

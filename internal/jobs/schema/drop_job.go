@@ -31,7 +31,7 @@ type dropTarget struct {
 // DropTable runs the job that drops d. Its scope is the whole group of d, so no restore can copy a dropped value.
 func DropTable(ctx context.Context, e *engine.Engine, jobID string, d *catalog.TableDeclaration) error {
 	request := jobs.Request{ID: jobID, Kind: jobs.KindDropTable, Scope: keyrange.Set{d.GetAllKeys()}, Description: d.Name}
-	return runDrop(ctx, e, "drop_table", request, dropTarget{Table: d.Name}, func(c *catalog.Catalog) (bool, error) {
+	return runDrop(ctx, e, "drop_table", request, dropTarget{Table: d.Name}, nil, func(c *catalog.Catalog) (bool, error) {
 		table := c.Tables[d.Name]
 		if err := c.CheckKeyType(d); err != nil || table == nil || table.DropVersion != 0 {
 			return false, err
@@ -44,8 +44,13 @@ func DropTable(ctx context.Context, e *engine.Engine, jobID string, d *catalog.T
 // DropIndex runs the job that drops the index of d called name.
 func DropIndex(ctx context.Context, e *engine.Engine, jobID string, d *catalog.TableDeclaration, name string) error {
 	request := jobs.Request{ID: jobID, Kind: jobs.KindDropIndex, Description: d.Name + " " + name}
-	return runDrop(ctx, e, "drop_index", request, dropTarget{d.Name, name}, func(c *catalog.Catalog) (bool, error) {
-		if c.IsTableNew(d.Name) {
+	var isNew newTableCheck
+	prepareMark := func(ctx context.Context) (err error) {
+		isNew, err = loadNewTableCheck(ctx, e, d.Name)
+		return err
+	}
+	return runDrop(ctx, e, "drop_index", request, dropTarget{d.Name, name}, prepareMark, func(c *catalog.Catalog) (bool, error) {
+		if isNew(c) {
 			c.AddTable(d) // Otherwise the first write would create the index.
 		}
 		if err := c.CheckKeyType(d); err != nil || c.Tables[d.Name] == nil {
@@ -63,11 +68,17 @@ func DropIndex(ctx context.Context, e *engine.Engine, jobID string, d *catalog.T
 	})
 }
 
-func runDrop(ctx context.Context, e *engine.Engine, operationName string, request jobs.Request, target dropTarget, markTarget func(*catalog.Catalog) (isChanged bool, err error)) (err error) {
+// runDrop calls prepareMark, if that is not nil, before the transaction of markTarget.
+func runDrop(ctx context.Context, e *engine.Engine, operationName string, request jobs.Request, target dropTarget, prepareMark func(context.Context) error, markTarget func(*catalog.Catalog) (isChanged bool, err error)) (err error) {
 	if request.Parameters, err = json.Marshal(target); err != nil {
 		return err
 	}
-	request.PrepareStart = func(context.Context) (func(*jobs.Batch) error, error) {
+	request.PrepareStart = func(ctx context.Context) (func(*jobs.Batch) error, error) {
+		if prepareMark != nil {
+			if err := prepareMark(ctx); err != nil {
+				return nil, err
+			}
+		}
 		return func(batch *jobs.Batch) error {
 			c, err := catalog.ReadCatalogForEdit(batch.Run)
 			if err != nil {

@@ -25,15 +25,17 @@ func waitForRollout(ctx context.Context, e *engine.Engine, d *catalog.IndexDecla
 	})
 }
 
-// WaitBeforeRegistration returns when registering d with all of its indexes would fail no running writer, or when d is not new.
-func WaitBeforeRegistration(ctx context.Context, e *engine.Engine, d *catalog.TableDeclaration, options tabletype.BuildOptions) error {
+// waitBeforeRegistration returns when registering d with all of its indexes would fail no running writer, or when d is not new.
+func waitBeforeRegistration(ctx context.Context, e *engine.Engine, d *catalog.TableDeclaration, options tabletype.BuildOptions, isNew newTableCheck) error {
 	for _, index := range d.GetIndexes() {
-		isNew := false
-		err := waitForWriters(ctx, e, index, index.ListSignatures()[0], options, func(table *catalog.StoredTable) bool {
-			isNew = table.KeyType == ""
-			return isNew
+		var table *catalog.StoredTable
+		err := waitForTableWriters(ctx, e, index, index.ListSignatures()[0], options, func(c *catalog.Catalog) *catalog.StoredTable {
+			if table = nil; isNew(c) {
+				table = &catalog.StoredTable{}
+			}
+			return table
 		})
-		if err != nil || !isNew {
+		if err != nil || table == nil {
 			return err
 		}
 	}
@@ -41,12 +43,23 @@ func WaitBeforeRegistration(ctx context.Context, e *engine.Engine, d *catalog.Ta
 }
 
 // waitForWriters returns when every running writer of d's table announces signature, or when isChangeNeeded returns false.
-// That gets an empty StoredTable for a new table.
 func waitForWriters(ctx context.Context, e *engine.Engine, d *catalog.IndexDeclaration, signature string, options tabletype.BuildOptions, isChangeNeeded func(*catalog.StoredTable) bool) error {
+	return waitForTableWriters(ctx, e, d, signature, options, func(c *catalog.Catalog) *catalog.StoredTable {
+		if table := c.Tables[d.Table.Name]; table != nil && isChangeNeeded(table) {
+			return table
+		}
+		return nil
+	})
+}
+
+// changedTableFinder returns the table that a build is about to change, or nil. A new table is empty.
+type changedTableFinder func(*catalog.Catalog) *catalog.StoredTable
+
+func waitForTableWriters(ctx context.Context, e *engine.Engine, d *catalog.IndexDeclaration, signature string, options tabletype.BuildOptions, findTable changedTableFinder) error {
 	for isWaiting := false; !options.RefuseOlderWriters; isWaiting = true {
 		var isBlocked bool
 		err := catalog.RunStep(ctx, e, func(ctx context.Context) (err error) {
-			isBlocked, err = checkBuildBlocked(ctx, e, d, signature, isChangeNeeded)
+			isBlocked, err = checkBuildBlocked(ctx, e, d, signature, findTable)
 			return err
 		})
 		if err == nil && isBlocked {
@@ -65,16 +78,13 @@ func waitForWriters(ctx context.Context, e *engine.Engine, d *catalog.IndexDecla
 	return nil
 }
 
-func checkBuildBlocked(ctx context.Context, e *engine.Engine, d *catalog.IndexDeclaration, signature string, isChangeNeeded func(*catalog.StoredTable) bool) (bool, error) {
+func checkBuildBlocked(ctx context.Context, e *engine.Engine, d *catalog.IndexDeclaration, signature string, findTable changedTableFinder) (bool, error) {
 	c, err := catalog.LoadCatalog(ctx, e)
 	if err != nil {
 		return false, err
 	}
-	table := c.Tables[d.Table.Name]
-	if c.IsTableNew(d.Table.Name) {
-		table = &catalog.StoredTable{}
-	}
-	if table == nil || !isChangeNeeded(table) {
+	table := findTable(c)
+	if table == nil {
 		return false, nil
 	}
 	writers, err := indexing.GetWriters(e).ListWriters(ctx)

@@ -132,7 +132,7 @@ var tableMutations = []Mutation{
 		{"internal/catalog/key_type.go", `table.KeyType != d.KeyType`, `false`},
 	}},
 	{"build-registers-dropped-table", "table", "TestOnlyWriteRegistersDroppedTable", []Edit{
-		{"internal/catalog/catalog.go", ` && len(c.DroppedTables) < maxDroppedTableCount`, ``},
+		{"internal/jobs/schema/new_table.go", `!job.HasParameters(parameters)`, `true`},
 	}},
 	{"read-misses-kept-members", "table", "TestWritesOfOneTransactionEqualSeparateOnes", []Edit{
 		{"internal/indexing/put.go", `!slices.ContainsFunc(s.putTables, isOther)`, `true`},

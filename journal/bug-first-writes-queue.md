@@ -1,0 +1,19 @@
+# Concurrent first writes to new tables timed out
+
+**Found by** an independent model-run test on real processes: of 300 such writes, 176 timed out.
+
+**Cause.** The first write of a table commits the catalog, and an instance made those commits one after another, each for one table. So did the first writes with a new schema version.
+
+| Option | Verdict |
+| --- | --- |
+| A key for each table | Not built. Version 0.5 reads the one value, and the fences need its version |
+| **The call that holds the lock commits the edits of all waiting calls** | Chosen. If they exceed the catalog's size limit, it commits only its own |
+
+| Real processes on a busy machine, one run each | Before | After |
+| --- | --- | --- |
+| 300 tables from one instance | 146 timed out | None failed; the last took 0.7 s |
+| 40 tables from each of 8 instances | 217 timed out | None failed; the last took 3.6 s |
+
+**What stays.** One transaction that writes several new tables registers them one after another.
+
+**Tests.** `TestConcurrentFirstWritesShareCommitsOfCatalog` failed before. `TestTableThatExceedsCatalogFailsNoConcurrentFirstWrite` guards the size limit.
