@@ -30,9 +30,11 @@ func TestHistoryListsOnlyVersionsAfterRemovalOfOrg(t *testing.T) {
 		requireNoError(t, orgGroup.EraseParent(t.Context(), db, "acme", jobtest.WithNewID()))
 		f.recreateAcme()
 		deleted := f.publishConfig(http.StatusCreated, "deleted").Version
+		beforeDeletion := db.GetTimestamp()
 		requireNoError(t, orgGroup.DeleteParent(t.Context(), db, "acme", jobtest.WithNewID()))
-		f.recreateAcme()
-		expected := []string{f.publishConfig(http.StatusCreated, "current").Version, deleted}
+		_, err := orgGroup.RestoreParent(t.Context(), db, "acme", beforeDeletion, table.RestoreOptions{JobID: "restore"})
+		requireNoError(t, err)
+		expected := []string{f.publishConfig(http.StatusCreated, "current").Version, deleted, deleted} // The restore has written it again.
 		if versions := f.listVersions(channelPath+"/history", func() {}); !slices.Equal(versions, expected) {
 			t.Errorf("versions=%q, expected %q", versions, expected)
 		}

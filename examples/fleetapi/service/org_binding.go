@@ -8,7 +8,7 @@ import (
 	"github.com/nuvola-fleet/ledger"
 )
 
-// An operator can erase or delete an org, and give its ID to another customer. A token
+// An operator can delete an org, or erase it and give its ID to another customer. A token
 // therefore names the org's creation time too, and each request compares that with the org's record.
 
 // errFormerOrg is a ledger.ErrInvalidArgument, so that a refused write stores no idempotency record in the org.

@@ -32,10 +32,30 @@ func (s *Service) createOrg(c *call) (response, error) {
 	if err := cmp.Or(err, validateName("name", value.Name)); err != nil {
 		return response{}, err
 	}
+	if err := s.checkOrgID(c); err != nil {
+		return response{}, err
+	}
 	return commitWrite(s, c, http.StatusCreated, orgResponse{c.org, value}, auditEvent{Action: "create_org"}, func(tx *ledger.Tx) error {
 		orgs.InsertRecord(tx, c.org, orgRecord{value, time.Now().UnixMicro()})
 		return nil
 	})
+}
+
+// checkOrgID refuses the ID of an org that was deleted and not erased. A new org would inherit its histories and its idempotency records.
+func (s *Service) checkOrgID(c *call) error {
+	ctx, cancel := context.WithTimeout(c.Context(), RequestTimeout) // Scans have no default timeout.
+	defer cancel()
+	isDeleted := false
+	for record, err := range orgs.ScanHistory(ctx, s.db, c.org, ledger.HistoryQuery{Reverse: true}) {
+		switch {
+		case err != nil || record.Exists && !isDeleted:
+			return err
+		case record.Exists:
+			return newProblem(http.StatusConflict, "the ID belongs to a deleted org; restore or erase that first")
+		}
+		isDeleted = true
+	}
+	return nil
 }
 
 func (s *Service) getOrg(c *call) (response, error) {
