@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/nuvola-fleet/ledger/table"
 )
@@ -42,29 +43,56 @@ func (c EncryptingCodec[V]) DecodeValue(data []byte) (value V, err error) {
 	// That option does not apply inside a type with UnmarshalJSON.
 	known, err := json.Marshal(&value)
 	var storedMembers, knownMembers any
-	if err := errors.Join(err, json.Unmarshal(plaintext, &storedMembers), json.Unmarshal(known, &knownMembers)); err != nil {
+	decoder = json.NewDecoder(bytes.NewReader(plaintext))
+	decoder.UseNumber()
+	if err := errors.Join(err, decoder.Decode(&storedMembers), json.Unmarshal(known, &knownMembers)); err != nil {
 		return value, err
 	}
-	if !hasAllMembers(knownMembers, storedMembers) {
+	isRefused := func() bool {
+		altered, _ := json.Marshal(storedMembers) // It has only decoded JSON.
+		return json.Unmarshal(altered, new(V)) != nil
+	}
+	if !hasAllMembers(knownMembers, storedMembers, isRefused) {
 		return value, errors.New("the value has a field or an element that its type lacks")
 	}
 	return value, nil
 }
 
-// hasAllMembers reports whether known has each member and element of stored, other than omitted zero values.
-func hasAllMembers(known, stored any) bool {
+// hasAllMembers reports whether known has each member and element of stored, other than zero values that the type omits.
+// isRefused reports whether the type fails to decode the whole stored value as it is then.
+func hasAllMembers(known, stored any, isRefused func() bool) bool {
 	switch stored := stored.(type) {
 	case map[string]any:
 		members, _ := known.(map[string]any)
 		for name, member := range stored {
-			if !hasAllMembers(members[name], member) {
+			knownMember := members[name]
+			if knownMember == nil {
+				knownMember = findMember(members, name)
+			}
+			isKnown := hasAllMembers(knownMember, member, isRefused)
+			if _, isText := member.(string); isText && !isKnown {
+				// It may be the text of an omitted zero, such as a time. The type reads it if it refuses another kind of value there.
+				stored[name] = []any{true}
+				isKnown = isRefused()
+				stored[name] = member
+			}
+			if !isKnown {
 				return false
 			}
 		}
 		return true
 	case []any:
 		elements, _ := known.([]any)
-		return slices.EqualFunc(elements, stored, hasAllMembers)
+		return slices.EqualFunc(elements, stored, func(known, stored any) bool { return hasAllMembers(known, stored, isRefused) })
 	}
-	return known != nil || slices.Contains([]any{nil, false, 0.0, ""}, stored)
+	return known != nil || slices.Contains([]any{nil, false, json.Number("0"), ""}, stored)
+}
+
+func findMember(members map[string]any, name string) any {
+	for other, member := range members {
+		if strings.EqualFold(other, name) {
+			return member
+		}
+	}
+	return nil
 }

@@ -5,6 +5,7 @@ import (
 	"crypto/cipher"
 	"encoding/json"
 	"testing"
+	"time"
 
 	"github.com/nuvola-fleet/ledger/examples/recipes"
 )
@@ -12,7 +13,10 @@ import (
 // endpoint supplies a default in decoding.
 type endpoint struct {
 	Port int
-	Host string `json:",omitempty"`
+	Host string    `json:",omitempty"`
+	Seen time.Time `json:",omitzero"`
+	Tags []string
+	Size int64
 }
 
 func (e *endpoint) UnmarshalJSON(data []byte) error {
@@ -31,7 +35,10 @@ func TestEncryptingCodecRefusesFieldInsideOwnDecoder(t *testing.T) {
 		t.Fatal(err)
 	}
 	keys := map[byte]cipher.AEAD{0: key}
-	for stored, isRefused := range map[string]bool{`[{}]`: false, `[{"Host":"","Port":1}]`: false, `[{"Port":1,"ClientKey":"k"}]`: true, `[{"Options":{"a":[1]}}]`: true} {
+	for stored, isRefused := range map[string]bool{
+		`[{}]`: false, `[{"Host":"","Port":1}]`: false, `[{"Port":1,"ClientKey":"k"}]`: true, `[{"Options":{"a":[1]}}]`: true,
+		`[{"Seen":"0001-01-01T00:00:00Z"}]`: false, `[{"host":"h","tags":["a"]}]`: false, `[{"Size":9223372036854775807,"ClientKey":"k"}]`: true,
+	} {
 		data, err := recipes.EncryptingCodec[json.RawMessage]{Keys: keys}.EncodeValue(json.RawMessage(stored))
 		if err != nil {
 			t.Fatal(err)

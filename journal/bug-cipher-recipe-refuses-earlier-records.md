@@ -1,0 +1,15 @@
+# The recipe's codec could not read earlier records
+
+**Found by** a model-run test on real processes. Version 0.5 passes.
+
+**Symptom.** With `EncryptingCodec`, a release that adds `omitzero` to a time or a UUID, or changes the letter case of a JSON name, gets `ErrSchemaMismatch` for every earlier record.
+
+**Cause.** A regression. To find unknown fields inside a type with `UnmarshalJSON`, the codec required each stored member in the round trip, by its exact name, unless it was one of four zero literals.
+
+**Fix.** Names match in any letter case, as in `encoding/json`. For a text that the round trip lacks, the codec decodes the value again with an array in its place. A type that refuses that reads the member.
+
+**Rejected.** Removing the check lets an older release drop a newer one's field again. Finding the field by reflection does not work inside `UnmarshalJSON`, which is the case that needs the check.
+
+**Cost.** One more decoding for each omitted zero text, until the record's next put.
+
+**Test.** `TestEncryptingCodecRefusesFieldInsideOwnDecoder` has three more cases, two of which fail without the fix.
