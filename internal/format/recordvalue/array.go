@@ -14,7 +14,7 @@ const unidentifiedReason = "has data that this program does not decode, and the 
 // mergeArrays follows each stored element to its round trip in known, and from there to its counterpart in next.
 func (m *merger) mergeArrays(at location, stored, known, next *node) (string, error) {
 	elements, knownElements, nextElements := stored.elements, known.getElements(), next.getElements()
-	if len(knownElements) == 0 && stored.isZero() && !strings.Contains(stored.text, "{") {
+	if len(knownElements) == 0 && stored.isZeroOf(at.valueType) && !strings.Contains(stored.text, "{") {
 		if known.getText() == next.getText() {
 			return stored.text, nil
 		}
@@ -161,7 +161,7 @@ func isProjection(valueType jsontype.Type, stored, known *node) bool {
 	case stored.getText() == known.getText() || stored != nil && stored.isExempt || known != nil && known.isExempt:
 		return true
 	case stored.isAbsentOrNull() || known.isAbsentOrNull():
-		return stored.isZero() && known.isZero()
+		return stored.isZeroOf(valueType) && known.isZeroOf(valueType)
 	case stored.isArray() && known.isArray():
 		return slices.EqualFunc(stored.elements, known.elements, func(element, knownElement *node) bool {
 			return isProjection(valueType.GetElementType(), element, knownElement)
@@ -197,7 +197,7 @@ func matchElements(elementType jsontype.Type, known, next []*node) *elementMatch
 	getKey := func(element *node) string {
 		var key strings.Builder
 		for _, name := range keyNames {
-			if member := element.members[name]; isKeyDeclared || !member.isZero() {
+			if member := element.members[name]; isKeyDeclared || !member.isZeroOf(elementType.GetMemberType(name)) {
 				key.WriteString(member.getText() + ",")
 			}
 		}

@@ -1,6 +1,7 @@
 package recordvalue
 
 import (
+	"cmp"
 	"maps"
 	"reflect"
 	"slices"
@@ -16,7 +17,7 @@ import (
 // Invariant: whatever stored has and known lacks is in the result, unless the program has replaced that scalar
 // or removed the value that contains it. Where that cannot be guaranteed, the merge fails.
 type merger struct {
-	// isStoredNewer means that the record has a higher schema version than the program.
+	// isStoredNewer means that the record or its table has a higher schema version than the program.
 	isStoredNewer bool
 	// keptPaths locates the data that the result takes from stored. Zero values of the program's own fields are not listed.
 	keptPaths []string
@@ -73,7 +74,7 @@ func (m *merger) mergeScalars(at location, stored, known, next *node) (string, e
 	if known != nil && !known.isContainer() {
 		match = compareScalars(stored.text, known.text)
 	}
-	isZero := stored.isAbsentOrNull() || stored.isZero() && known.isZero()
+	isZero := stored.isAbsentOrNull() || stored.isZero() && known.isZero() || known == nil && stored.isZeroOf(at.valueType)
 	switch isChanged := known.getText() != next.getText(); {
 	case match == differentScalars && !isZero && !isChanged:
 		return "", &LossError{at.path, "changes when this program decodes and encodes it"}
@@ -149,10 +150,7 @@ func matchMemberNames(at location, stored, known, next map[string]*node) (map[st
 		return renameMembers(renameMembers(stored, known, nil, foldName), next, known, foldName), nil
 	}
 	stored = renameMembers(stored, known, nil, func(name string) string {
-		if number := parseNumber(name); number != nil {
-			return number.RatString()
-		}
-		return name
+		return cmp.Or(normalizeNumber(name), name)
 	})
 	var lostNames []string
 	commonCount := 0

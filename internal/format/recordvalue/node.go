@@ -3,7 +3,7 @@ package recordvalue
 import (
 	"encoding/json"
 	"maps"
-	"math/big"
+	"reflect"
 	"regexp"
 	"slices"
 	"strconv"
@@ -99,6 +99,32 @@ func (n *node) isZero() bool {
 	return isZero
 }
 
+// isZeroOf is isZero that also knows the zero values in valueType that encode themselves, such as a UUID.
+func (n *node) isZeroOf(valueType jsontype.Type) bool {
+	if n == nil || n.text == encodeOwnZero(valueType) {
+		return true
+	}
+	if !n.isContainer() {
+		return n.isZero()
+	}
+	for name, member := range n.members {
+		if !member.isZeroOf(valueType.GetMemberType(name)) {
+			return false
+		}
+	}
+	return !slices.ContainsFunc(n.elements, func(element *node) bool { return !element.isZeroOf(valueType.GetElementType()) })
+}
+
+// encodeOwnZero returns the JSON of the zero value of a type with its own encoder, or "" if there is none.
+func encodeOwnZero(valueType jsontype.Type) string {
+	if valueType.IsPointer || !valueType.HasOwnEncoder() {
+		return ""
+	}
+	defer func() { _ = recover() }() // The encoder need not accept the zero value.
+	encoded, _ := json.Marshal(reflect.New(valueType.Go).Interface())
+	return string(encoded)
+}
+
 // similarity orders the results of compareScalars.
 type similarity int
 
@@ -127,13 +153,13 @@ func compareScalars(stored, known string) similarity {
 	if storedContent == knownContent {
 		return classifyMatch(stored == known || stored[0] == known[0] && jsonl.IsValidUnicode([]byte(stored)))
 	}
-	if storedNumber, knownNumber := parseNumber(storedContent), parseNumber(knownContent); storedNumber != nil && knownNumber != nil {
-		if storedNumber.Cmp(knownNumber) == 0 {
+	if storedNumber, knownNumber := normalizeNumber(storedContent), normalizeNumber(knownContent); storedNumber != "" && knownNumber != "" {
+		if storedNumber == knownNumber {
 			return classifyMatch(stored[0] != '"' && known[0] != '"')
 		}
 		for _, bitSize := range []int{32, 64} {
 			rounded, err := strconv.ParseFloat(storedContent, bitSize)
-			if err == nil && parseNumber(strconv.FormatFloat(rounded, 'g', -1, bitSize)).Cmp(knownNumber) == 0 {
+			if err == nil && normalizeNumber(strconv.FormatFloat(rounded, 'g', -1, bitSize)) == knownNumber {
 				return roundedScalars
 			}
 		}
@@ -149,15 +175,6 @@ func compareScalars(stored, known string) similarity {
 		}
 	}
 	return differentScalars
-}
-
-// parseNumber returns nil unless text is a decimal number.
-func parseNumber(text string) *big.Rat {
-	if strings.Trim(text, "0123456789+-.eE") != "" {
-		return nil
-	}
-	number, _ := new(big.Rat).SetString(text)
-	return number
 }
 
 func parseTime(text string) (time.Time, bool) {
