@@ -7,6 +7,8 @@ import (
 
 	"github.com/nuvola-fleet/ledger/internal/delivery/peer"
 	"github.com/nuvola-fleet/ledger/internal/delivery/turn"
+	"github.com/nuvola-fleet/ledger/internal/format/codec"
+	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
 	"github.com/nuvola-fleet/ledger/internal/partition/directory"
 	"github.com/nuvola-fleet/ledger/internal/policy"
 )
@@ -71,6 +73,18 @@ func (t Turns) ReleaseTurn(view *View, request *turn.Request) {
 	} else {
 		t.manager.Peers.ReleaseTurn(view.Keys.Start, request.Transaction)
 	}
+}
+
+// SupportsRange reports whether closures can take turns on keys: by the directory they are in one head, and no owner predates format 4.
+func (t Turns) SupportsRange(keys keyrange.Range) bool {
+	m := t.manager
+	return (m.Peers == nil || m.Directory.Format.HasFormat(codec.Format4)) && len(m.Directory.ListNextStarts(keys, false, 1)) == 0
+}
+
+// HasRangeTurns reports whether closures are taking turns on a range that starts at start. It calls the owner.
+func (t Turns) HasRangeTurns(ctx context.Context, start string) bool {
+	view := t.manager.Planner.PreviewAtOwner(ctx, start, 0)
+	return view != nil && view.HasTurns || t.manager.turns.HasRecentConflict(start)
 }
 
 // HasTurns reports whether closures are taking turns on key. view is the result of PreviewKey.

@@ -64,7 +64,7 @@ func (c *call) planParts(ctx context.Context, all items, freshness partition.Fre
 		if log.RecordKey(keys.Start); known == nil || !known.Keys.ContainsKey(keys.Start) {
 			known = c.findHeadForWrite(keys.Start, freshness)
 		}
-		if known != nil && keys.IsSingleKey() {
+		if known != nil && (keys.IsSingleKey() || c.isInTurn(keys) && known.Keys.ContainsRange(keys)) {
 			segments[index] = []partition.Segment{{Keys: keys, View: known}}
 		} else {
 			missingIndexes = append(missingIndexes, index)

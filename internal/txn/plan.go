@@ -32,7 +32,7 @@ func (a *attempt) choosePlan(ctx context.Context, t *Transaction, all items) err
 	if a.minTimestamp.RaiseValue(t.minTimestamp); len(all.reads) > 0 {
 		a.conditionFreshness = a.partitions.RequireFresh()
 	}
-	if err := a.announceWrites(ctx, all); err != nil {
+	if err := a.announceWrites(ctx, t, all); err != nil {
 		return err
 	}
 	if err := a.call.uploadAhead(ctx, all.writes); err != nil {
@@ -56,7 +56,7 @@ func (a *attempt) choosePlan(ctx context.Context, t *Transaction, all items) err
 			return err
 		}
 	}
-	a.call.previous = newFootprint(all, a.owner.PrimaryKey, parts)
+	a.call.previous = newFootprint(items{reads: a.turn.mergeRangeReads(all.reads), writes: all.writes}, a.owner.PrimaryKey, parts)
 	if !a.call.isLocking && !a.turn.isGranted() {
 		parts, a.owner.UnlockedReads = takeUnlockedReads(parts)
 	}
@@ -68,7 +68,7 @@ func (a *attempt) choosePlan(ctx context.Context, t *Transaction, all items) err
 		return &retryError{cause: telemetry.RetrySplit}
 	}
 	// Any count of Commits can share a PUT, so their writes need no queue, unless intents keep blocking a large one.
-	if a.call.previous.blindParts = a.plan.prewrites; len(all.reads) >= policy.LockingReadCount {
+	if a.call.previous.blindParts = a.plan.prewrites; a.call.previous.readCount >= policy.LockingReadCount {
 		a.call.previous.blindParts, a.call.locksBlindWrites = append(slices.Clip(a.plan.prewrites), a.plan.commit), true
 	}
 	if err := a.waitForAdmission(ctx); err != nil {

@@ -48,7 +48,7 @@ func (t *Transaction) getEarlierWrites(key string) []head.Write {
 // GetStoredRange returns the committed entries of scan outside the ranges that the transaction has deleted.
 func (t *Transaction) GetStoredRange(ctx context.Context, scan read.Scan) (entries []tree.Entry, err error) {
 	if len(t.deletedRanges) == 0 {
-		return t.readRange(ctx, scan)
+		return t.readRangeInTurn(ctx, scan)
 	}
 	pieces := keyrange.NewSet(scan.Keys)
 	for _, deleted := range t.deletedRanges {
@@ -59,7 +59,7 @@ func (t *Transaction) GetStoredRange(ctx context.Context, scan read.Scan) (entri
 	}
 	for piece := scan; len(pieces) > 0 && (scan.Limit == 0 || len(entries) < scan.Limit); pieces = pieces[1:] {
 		piece.Keys, piece.Limit = pieces[0], max(scan.Limit-len(entries), 0)
-		page, err := t.readRange(ctx, piece)
+		page, err := t.readRangeInTurn(ctx, piece)
 		if err != nil {
 			return nil, err
 		}

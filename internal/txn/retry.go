@@ -12,6 +12,8 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/base/failure"
 	"github.com/nuvola-fleet/ledger/internal/base/telemetry"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
+	"github.com/nuvola-fleet/ledger/internal/format/tree"
+	"github.com/nuvola-fleet/ledger/internal/partition"
 	"github.com/nuvola-fleet/ledger/internal/policy"
 )
 
@@ -76,7 +78,7 @@ func (q *queuePosition) recordStaleRead(key string) {
 		q.staleCounts = map[string]int{}
 	}
 	if key != "" {
-		q.staleCounts[key]++
+		q.staleCounts[q.getQueueKey(key)]++
 	}
 }
 
@@ -109,12 +111,26 @@ func (c *call) planTurn(ctx context.Context, a *attempt, retry *retryError) bool
 // hasLostRace reports whether the call has lost key to a closure like itself, on equal terms. Handing a lock from one process to the next takes
 // three round trips, and winning a race takes less than one.
 func (c *call) hasLostRace(ctx context.Context, key string) bool {
-	winner, view := c.partitions.Planner.PreviewVersion(ctx, key)
+	winner, view := c.previewWinner(ctx, key)
 	if view == nil { // The version has been flushed.
 		return c.queue.lossCount > 0
 	}
 	c.queue.race.winnerQueueTime = getWinnerQueueTime(&winner, c.partitions.GetMaxWallMicros())
-	return len(c.queue.lastRun.writes[key]) > 0 && winner.Flags&head.FlagReadModifyWrite != 0 && c.partitions.Turns.CanWinRace(view)
+	return c.queue.isRewritten(key) && winner.Flags&head.FlagReadModifyWrite != 0 && c.partitions.Turns.CanWinRace(view)
+}
+
+// previewWinner is Planner.PreviewVersion for the newest version in the rewritten range of key, if it has one.
+func (c *call) previewWinner(ctx context.Context, key string) (tree.Entry, *partition.View) {
+	extent, found := c.queue.findRange(key)
+	if !found {
+		return c.partitions.Planner.PreviewVersion(ctx, key)
+	}
+	if view := c.partitions.FindCachedHead(ctx, key); view != nil {
+		if winner := findNewestVersion(tree.SelectEntries(view.Live, extent.Keys), key); winner.Timestamp != 0 {
+			return winner, view
+		}
+	}
+	return tree.Entry{}, nil
 }
 
 // classifyError marks the end of the context, before any commit, as retryable.

@@ -210,7 +210,7 @@ func (a *attempt) newTransaction(ctx context.Context) (*Transaction, error) {
 	if a.turn.IsFromOwner {
 		t.startSpeculation()
 	}
-	c.queue.lastRun = t
+	c.queue.lastRun, c.queue.ranges = t, nil
 	return t, nil
 }
 
@@ -240,6 +240,7 @@ func (c *call) runClosure(ctx context.Context, a *attempt, run func(*Transaction
 		}
 	}
 	c.declareFormat(t)
+	c.recordRewrittenRanges(ctx, t)
 	if c.fences = t.session.Fences; err == nil && t.err == nil {
 		err = c.checkKnownCondition(t)
 	}

@@ -117,7 +117,7 @@ func (s statusSelector) hasOverwrittenKey(p *part) bool {
 // hasBusyWrite is hasOverwrittenKey that also reports a rewrite of a key that a closure has just rewritten.
 func (s statusSelector) hasBusyWrite(p *part) bool {
 	t := s.queue.lastRun
-	return s.hasOverwrittenKey(p) || t != nil && slices.ContainsFunc(t.readEntries, func(entry tree.Entry) bool {
-		return s.isRecentRewrite(&entry) && len(t.writes[entry.Key]) > 0 && p.span.ContainsKey(entry.Key)
+	return s.hasOverwrittenKey(p) || t != nil && slices.ContainsFunc(s.queue.listReadVersions(), func(entry tree.Entry) bool {
+		return s.isRecentRewrite(&entry) && s.queue.isRewritten(entry.Key) && p.span.ContainsKey(entry.Key)
 	})
 }

@@ -74,9 +74,10 @@ func (c *call) deferToOlderCalls(ctx context.Context, t *Transaction) bool {
 	if !c.partitions.Turns.ExpectsRace(t.turn.Grant) || q.lossCount > 0 || t.hasIntents || t.turn.hasPrediction() || t.readCount > policy.MaxTurnKeyCount {
 		return false
 	}
-	for index := range t.readEntries {
-		version := &t.readEntries[index]
-		if len(t.writes[version.Key]) == 0 || !c.isRecentRewrite(version) {
+	versions := q.listReadVersions()
+	for index := range versions {
+		version := &versions[index]
+		if !q.isRewritten(version.Key) || !c.isRecentRewrite(version) {
 			continue
 		}
 		keys, _ := c.partitions.Planner.SelectKeysInHead(ctx, version.Key, t.ListWrittenKeys()) // The plan meets the same error.

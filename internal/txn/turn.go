@@ -30,6 +30,8 @@ var errNeedsTurn = errors.New("the run has rewritten a contended key without its
 type queuePosition struct {
 	// lastRun is the last run of the closure, or nil.
 	lastRun *Transaction
+	// ranges has the rewritten ranges of lastRun.
+	ranges []rewrittenRange
 	// key is the contended key whose turn the next run waits for, or "".
 	key string
 	// priority is that of the call at its first request for a turn.
@@ -69,7 +71,7 @@ func (t *activeTurn) hasPrediction() bool {
 }
 
 func (t *activeTurn) includesKey(key string) bool {
-	return t.isGranted() && (slices.Contains(t.request.RewrittenKeys, key) || slices.Contains(t.request.ReadKeys, key))
+	return t.isGranted() && (slices.Contains(t.request.RewrittenKeys, key) || slices.Contains(t.request.ReadKeys, key) || t.includesRange(keyrange.ForKey(key)))
 }
 
 // selectTurnKey returns the lowest contended key that the last run has rewritten, or "". A key that is only
@@ -80,16 +82,29 @@ func (c *call) selectTurnKey(ctx context.Context) string {
 		return ""
 	}
 	var rewrittenKey, readKey string
-	for _, key := range t.listReadKeys() {
+	for _, key := range c.queue.listReadKeys() {
 		hasTurns := slices.Contains(t.keysWithTurns, key)
-		isBusy := c.failureCount > 0 && slices.ContainsFunc(t.readEntries, func(entry tree.Entry) bool { return entry.Key == key && c.isRecentRewrite(&entry) })
-		if len(t.writes[key]) > 0 && (hasTurns || isBusy || t.turn.includesKey(key) || staleCounts[key] > 0 || c.isKeyContended(key)) {
+		isBusy := c.failureCount > 0 && slices.ContainsFunc(c.queue.listReadVersions(), func(entry tree.Entry) bool { return entry.Key == key && c.isRecentRewrite(&entry) })
+		if c.queue.isRewritten(key) && (hasTurns || isBusy || t.turn.includesKey(key) || staleCounts[key] > 0 || c.isKeyContended(key)) {
 			rewrittenKey = cmp.Or(rewrittenKey, key)
 		} else if hasTurns && c.failureCount > 1 || staleCounts[key] > 1 {
 			readKey = cmp.Or(readKey, key)
 		}
 	}
 	return cmp.Or(rewrittenKey, readKey, c.selectOverwrittenKey(ctx))
+}
+
+// listReadKeys returns the queue keys that the last run has read, in order.
+func (q *queuePosition) listReadKeys() []string {
+	keys := q.lastRun.listReadKeys()
+	for index, key := range keys {
+		keys[index] = q.getQueueKey(key)
+	}
+	for _, r := range q.ranges {
+		keys = append(keys, r.extent.Keys.Start)
+	}
+	slices.Sort(keys)
+	return slices.Compact(keys)
 }
 
 // selectOverwrittenKey returns the lowest contended key that the last run has overwritten, if another is in a different head and so has to be an intent.
@@ -111,13 +126,16 @@ func (c *call) newTurnRequest(ctx context.Context, id tree.TransactionID) (turn.
 	q := &c.queue
 	q.priority = cmp.Or(q.priority, c.priority)
 	request := turn.Request{Transaction: id, Priority: q.priority, HasLost: q.lossCount > 0}
-	keys := q.lastRun.listReadKeys()
+	keys := q.listReadKeys()
 	if !slices.Contains(keys, q.key) {
 		keys = append(keys, q.key)
 	}
 	keys, err := c.partitions.Planner.SelectKeysInHead(ctx, q.key, keys)
 	for _, key := range keys {
-		if len(q.lastRun.writes[key]) > 0 {
+		if extent, found := q.findRange(key); found && key == extent.Keys.Start {
+			request.Ranges, request.NeedsTimestamps = append(request.Ranges, extent), true
+		}
+		if q.isRewritten(key) {
 			request.RewrittenKeys = append(request.RewrittenKeys, key)
 		} else {
 			request.ReadKeys = append(request.ReadKeys, key)
@@ -127,7 +145,8 @@ func (c *call) newTurnRequest(ctx context.Context, id tree.TransactionID) (turn.
 	// Transactions that also conflict outside the turn's keys cannot overlap.
 	for key, count := range q.staleCounts {
 		isInRange := slices.ContainsFunc(q.lastRun.rangeResults, func(result rangeResult) bool { return result.scan.Keys.ContainsKey(key) })
-		request.ReadsStored = request.ReadsStored || count > 1 && (!slices.Contains(keys, key) || isInRange)
+		_, hasRangeTurn := q.findRange(key)
+		request.ReadsStored = request.ReadsStored || count > 1 && (!slices.Contains(keys, key) || isInRange && !hasRangeTurn)
 	}
 	for _, key := range q.lastRun.ListWrittenKeys() {
 		if c.isKeyContended(key) && err == nil {
@@ -177,34 +196,45 @@ func (a *attempt) acquireTurn(ctx context.Context) (knownReads, error) {
 	return known, nil
 }
 
-// announceWrites passes the turn on if the Commit of all has to wait for other requests.
-func (a *attempt) announceWrites(ctx context.Context, all items) error {
+// announceWrites passes the turn on if the Commit of all has to wait for other requests, or does not show the values that it writes.
+func (a *attempt) announceWrites(ctx context.Context, run *Transaction, all items) error {
 	t := &a.turn
-	if !t.isGranted() || t.request.OutlastsCommit || a.retained != nil {
+	if !t.isGranted() || t.request.OutlastsCommit {
 		return nil
 	}
 	hasOtherHead := slices.ContainsFunc(all.getRanges(), func(keys keyrange.Range) bool { return !t.View.Keys.ContainsRange(keys) })
 	isPredictedUpload := func(write head.Write) bool {
 		return len(write.Value) > head.MaxSmallPredictionSize && len(write.Value) <= head.MaxPredictionSize && t.includesKey(write.Key) && t.View.HasFormat(codec.Format3)
 	}
-	if !hasOtherHead && !slices.ContainsFunc(all.writes, isPredictedUpload) && (!a.partitions.Planner.ShouldSearchAhead(t.View, true) || len(selectAbsenceChecks(all.writes)) == 0 || !t.IsFromOwner) {
-		return nil
-	}
-	commit := &head.Request{Kind: head.KindCommit, Owner: a.owner, Timestamp: a.Settings.GetWallMicros(), MinTimestamp: a.minTimestamp.GetValue()}
+	var writes []head.Write
+	hasComputedValue := false
 	for _, write := range all.writes {
+		if !t.includesKey(write.Key) {
+			continue
+		}
+		if !write.IsUnconditional() && write.Operation != head.OperationCheckLegacy {
+			if predicted, found := run.predictWrite(write.Key); found {
+				write, hasComputedValue = predicted, true
+			}
+		}
 		if len(write.Value) > a.Settings.MaxInlineValueSize && !isPredictedUpload(write) {
 			write.Value, write.IsExternal = "", true
 		}
-		if t.includesKey(write.Key) {
-			commit.Writes = append(commit.Writes, write)
-		}
+		writes = append(writes, write)
 	}
+	var delay time.Duration
+	switch {
+	case a.retained != nil:
+	case hasOtherHead:
+		delay = max(a.store.GetDelay(policy.PrewriteDuration), a.call.queue.prewriteDuration)
+	case slices.ContainsFunc(writes, isPredictedUpload) || t.IsFromOwner && len(selectAbsenceChecks(all.writes)) > 0 && a.partitions.Planner.ShouldSearchAhead(t.View, true):
+		delay = max(a.store.GetDelay(policy.PrewriteDuration)/2, a.call.queue.prewriteDuration) // It only uploads its values, and searches for its inserted keys.
+	}
+	if delay == 0 && !hasComputedValue {
+		return nil
+	}
+	commit := &head.Request{Kind: head.KindCommit, Owner: a.owner, Writes: writes, Timestamp: a.Settings.GetWallMicros(), MinTimestamp: a.minTimestamp.GetValue()}
 	t.endedAt = time.Now()
-	delay := a.store.GetDelay(policy.PrewriteDuration)
-	if !hasOtherHead {
-		delay /= 2 // It only uploads its values, and searches for its inserted keys.
-	}
-	delay = max(delay, a.call.queue.prewriteDuration)
 	if !a.partitions.Turns.AnnounceWrites(ctx, t.View, turn.Announcement{Commit: commit, Delay: delay}) {
 		return &retryError{cause: telemetry.RetryStaleRead, staleKey: t.request.GetFirstKey()}
 	}
@@ -232,6 +262,11 @@ func (t *activeTurn) releaseTurn(c *call) {
 		t.needsRelease = false
 		c.partitions.Turns.ReleaseTurn(t.View, &t.request)
 	}
+}
+
+// isInTurn reports whether keys are in a range of the turn of the last run.
+func (c *call) isInTurn(keys keyrange.Range) bool {
+	return c.queue.lastRun != nil && c.queue.lastRun.turn.includesRange(keys)
 }
 
 // findHeadForWrite returns the head of key if that needs no request, or nil. It prefers the view that came with the turn: all waiters pay for each call during a turn.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/nuvola-fleet/ledger/internal/base/background"
@@ -46,7 +47,9 @@ func (c *Client) AcquireTurn(ctx context.Context, start string, request turn.Req
 	e.PutBool(request.HasLost)
 	e.PutBool(request.NeedsTimestamps)
 	e.PutBool(request.OutlastsCommit)
-	putTurnTerms(&e, &request)
+	if putTurnTerms(&e, &request); len(request.Ranges) > 0 { // Only format 4 has them.
+		codec.PutList(&e, request.Ranges, func(e *codec.Encoder, extent head.Extent) { putExtent(e, &extent) })
+	}
 	sentAt := time.Now()
 	d, err := c.CallOwner(ctx, HashHead(start), methodAcquireTurn, e.Bytes)
 	if err != nil {
@@ -76,11 +79,14 @@ func (o *Owner) serveTurn(ctx context.Context, d *codec.Decoder, e *codec.Encode
 		e.PutBool(false)
 		return nil
 	}
-	grant, err := o.grantTurn(ctx, d, start, request)
+	grant, err := o.grantTurn(ctx, d, start, &request)
 	if e.PutBool(grant.View != nil); grant.View == nil {
 		return err
 	}
 	codec.PutList(e, grant.Versions, putVersion)
+	if len(request.Ranges) > 0 {
+		return o.encoder.encodeView(ctx, e, grant.View, &request.Ranges[0])
+	}
 	return o.encoder.encodeView(ctx, e, grant.View, &head.Extent{Keys: keyrange.ForKey(request.GetFirstKey())})
 }
 
@@ -94,14 +100,21 @@ func putTurnTerms(e *codec.Encoder, request *turn.Request) {
 }
 
 // grantTurn completes request with what putTurnTerms wrote, and waits for the turn.
-func (o *Owner) grantTurn(ctx context.Context, d *codec.Decoder, start string, request turn.Request) (turn.Grant, error) {
+func (o *Owner) grantTurn(ctx context.Context, d *codec.Decoder, start string, request *turn.Request) (turn.Grant, error) {
 	request.Transaction, request.Priority = head.GetTransactionID(d), d.GetUint()
 	request.WaitTimeout, request.TurnTimeout = min(time.Duration(d.GetInt()), policy.MaxTurnWait), o.getTurnDuration(d)
-	request.ReadsStored = d.GetBool()
+	if request.ReadsStored = d.GetBool(); d.GetRemainingSize() > 0 {
+		request.Ranges = codec.GetList(d, getExtent)
+	}
+	if len(request.Ranges) > len(request.RewrittenKeys) || slices.ContainsFunc(request.Ranges, func(extent head.Extent) bool {
+		return extent.Count > policy.MaxTurnRangeCount || !slices.Contains(request.RewrittenKeys, extent.Keys.Start)
+	}) {
+		d.RecordError("a range of a turn is too large, or its start is not a rewritten key")
+	}
 	if err := d.FinishDecoding(); err != nil {
 		return turn.Grant{}, err
 	}
-	return o.turns.AcquireTurn(ctx, request, func() (*delivery.View, error) {
+	return o.turns.AcquireTurn(ctx, *request, func() (*delivery.View, error) {
 		view, err := o.host.LoadStoredView(ctx, start, delivery.Freshness{})
 		if err != nil || !view.IsActive() || !view.Keys.ContainsKey(request.GetFirstKey()) {
 			return nil, errors.Join(ErrNoOwner, err)

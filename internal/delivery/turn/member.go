@@ -2,11 +2,13 @@ package turn
 
 import (
 	"slices"
+	"sort"
 	"time"
 
 	"github.com/nuvola-fleet/ledger/internal/base/background"
 	"github.com/nuvola-fleet/ledger/internal/delivery"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
+	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
 )
 
 // member is a transaction in the queues of its keys. One whose Commit came without a turn has only Request.Transaction.
@@ -21,8 +23,8 @@ type member struct {
 	commit *delivery.Pending
 	// announcedAt is zero if the Commit itself has ended the turn.
 	announcedAt time.Time
-	// versions has what it writes to the keys of queues. It is nil until its closure has ended.
-	versions map[string]Version
+	// versions has what it writes to the keys of queues, in key order. It is nil until its closure has ended.
+	versions []Version
 	// sources has the members whose versions it has read.
 	sources []*member
 	// hasFailed means that it is not expected to commit.
@@ -48,12 +50,18 @@ func (m *member) addQueue(q *keyQueue) {
 
 func (m *member) hasHadTurn() bool { return background.IsClosed(m.granted) }
 
-func (m *member) writesKey(key string) bool {
+func (m *member) writesIn(q *keyQueue) bool {
 	if m.versions == nil {
-		return slices.Contains(m.RewrittenKeys, key)
+		return slices.Contains(m.RewrittenKeys, q.keys.Start)
 	}
-	_, found := m.versions[key]
-	return found
+	return len(m.selectVersions(q.keys)) > 0
+}
+
+// selectVersions returns those of m.versions that are in keys.
+func (m *member) selectVersions(keys keyrange.Range) []Version {
+	start := sort.Search(len(m.versions), func(index int) bool { return m.versions[index].Key >= keys.Start })
+	end := sort.Search(len(m.versions), func(index int) bool { return !keys.EndsAfter(m.versions[index].Key) })
+	return m.versions[start:max(start, end)]
 }
 
 func (m *member) isCommitOver() bool {
@@ -77,7 +85,7 @@ func (q *keyQueue) findLastMember(end *member, isWriter bool) (last *member) {
 		if m == end {
 			break
 		}
-		if !m.hasEnded() && (!isWriter || m.writesKey(q.key)) {
+		if !m.hasEnded() && (!isWriter || m.writesIn(q)) {
 			last = m
 		}
 	}

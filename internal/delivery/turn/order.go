@@ -58,7 +58,7 @@ func (t *Table) expectsSuccessorLocked(now time.Time, commits []*delivery.Pendin
 
 // blocksMembersLocked reports whether an intent, which may be nil, has locks or writes a key that has a queue.
 func (t *Table) blocksMembersLocked(in *head.Intent) bool {
-	return in != nil && (len(in.Locks) > 0 || slices.ContainsFunc(in.Writes, func(write head.TentativeWrite) bool { return t.queues[write.Key] != nil }))
+	return in != nil && (len(in.Locks) > 0 || slices.ContainsFunc(in.Writes, func(write head.TentativeWrite) bool { return t.hasQueueLocked(write.Key) }))
 }
 
 // selectDueCommitsLocked returns those of commits that may apply now, in order, and the clock after them. A pinned

@@ -15,8 +15,8 @@ import (
 // shouldPostponeLocked reports whether p adds to or merges into a key that has waiters, without having read that key.
 func (t *Table) shouldPostponeLocked(p *delivery.Pending) bool {
 	return p.IsForwarded && slices.ContainsFunc(p.Request.Writes, func(write head.Write) bool {
-		q := t.queues[write.Key]
-		return q != nil && len(q.waiters) > 0 && (write.Operation == head.OperationAdd || write.Operation == head.OperationMerge) &&
+		return (write.Operation == head.OperationAdd || write.Operation == head.OperationMerge) &&
+			slices.ContainsFunc(t.listQueuesLocked(write.Key), func(q *keyQueue) bool { return len(q.waiters) > 0 }) &&
 			!slices.ContainsFunc(p.Request.Reads, func(read head.Read) bool { return read.Keys.ContainsKey(write.Key) })
 	})
 }

@@ -3,11 +3,13 @@ package turn
 import (
 	"math"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/nuvola-fleet/ledger/internal/base/background"
 	"github.com/nuvola-fleet/ledger/internal/delivery"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
+	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
 	"github.com/nuvola-fleet/ledger/internal/format/tree"
 	"github.com/nuvola-fleet/ledger/internal/policy"
 )
@@ -16,7 +18,7 @@ import (
 type Announcement struct {
 	// Commit has the Owner.ID, the Timestamp and the writes to the turn's keys of the Commit that follows.
 	Commit *head.Request
-	// Delay is the time after which that Commit has probably arrived. The queue waits for twice as long.
+	// Delay is the time after which that Commit has probably arrived. The queue waits for twice as long. It is 0 if the Commit follows at once.
 	Delay time.Duration
 }
 
@@ -30,14 +32,14 @@ func (t *Table) AnnounceWrites(announcement Announcement, view *delivery.View) b
 	}
 	if m.versions == nil {
 		delay := announcement.Delay
-		for _, q := range m.queues {
-			delay = max(delay, t.getRecentDelayLocked(q)*5/4)
+		for index := 0; index < len(m.queues) && delay > 0; index++ {
+			delay = max(delay, t.getRecentDelayLocked(m.queues[index])*5/4)
 		}
 		m.announcedAt, delay = time.Now(), min(delay, t.getDelay(policy.MaxExclusiveDuration))
 		t.setVersionsLocked(m, announcement.Commit)
 		t.predictTimestampLocked(m, announcement.Commit, view, delay)
 		t.passTurnLocked(m)
-		t.setTimeoutLocked(m, 2*delay)
+		t.setTimeoutLocked(m, max(2*delay, t.getDelay(policy.PrewriteDuration)))
 	}
 	return true
 }
@@ -96,26 +98,25 @@ func (t *Table) admitCommitLocked(p *delivery.Pending, view *delivery.View) {
 
 // addMemberWithoutTurnLocked puts commit last in the queues of the keys that it writes. It returns nil if there are none.
 func (t *Table) addMemberWithoutTurnLocked(commit *head.Request, view *delivery.View) *member {
-	if !slices.ContainsFunc(commit.Writes, func(write head.Write) bool { return t.queues[write.Key] != nil }) {
+	if !slices.ContainsFunc(commit.Writes, func(write head.Write) bool { return t.hasQueueLocked(write.Key) }) {
 		return nil
 	}
 	m := newMember(Request{Transaction: commit.Owner.ID})
 	for _, write := range commit.Writes {
-		if q := t.queues[write.Key]; q != nil {
+		for _, q := range t.listQueuesLocked(write.Key) {
 			m.addQueue(q)
 		}
 	}
 	for _, q := range m.queues {
-		index := slices.IndexFunc(commit.Reads, func(read head.Read) bool { return read.Keys.ContainsKey(q.key) })
+		index := slices.IndexFunc(commit.Reads, func(read head.Read) bool { return read.Keys.ContainsKey(q.keys.Start) })
 		if index < 0 {
 			continue
 		}
 		if read, source := commit.Reads[index], q.findLastMember(nil, true); source != nil {
-			version := source.versions[q.key]
-			version.Timestamp = source.timestamp
-			m.sources, m.hasFailed = append(m.sources, source), m.hasFailed || !read.NamesVersion(&version.Entry)
+			m.sources = append(m.sources, source)
+			m.hasFailed = m.hasFailed || !source.isReadBy(commit, q.keys)
 		} else if view != nil {
-			stored, found := view.FindBufferedVersion(q.key)
+			stored, found := view.FindBufferedVersion(q.keys.Start)
 			m.hasFailed = m.hasFailed || found && stored.Revision > read.Revision && !read.NamesVersion(&stored) && !slices.Contains(read.Observed, stored.Transaction)
 		}
 	}
@@ -123,25 +124,37 @@ func (t *Table) addMemberWithoutTurnLocked(commit *head.Request, view *delivery.
 	return m
 }
 
-// setVersionsLocked predicts only a put or a deletion. The result of any other write depends on the version that it replaces.
+// isReadBy reports whether commit has chained reads of the versions of m in keys.
+func (m *member) isReadBy(commit *head.Request, keys keyrange.Range) bool {
+	return m.versions != nil && !slices.ContainsFunc(m.selectVersions(keys), func(version Version) bool {
+		version.Timestamp = m.timestamp
+		return !slices.ContainsFunc(commit.Reads, func(read head.Read) bool { return read.Keys.Start == version.Key && read.NamesVersion(&version.Entry) })
+	})
+}
+
+// setVersionsLocked predicts only a put or a deletion. The result of any other write depends on the
+// version that it replaces, so only a closure that has read that version can announce it.
 func (t *Table) setVersionsLocked(m *member, commit *head.Request) {
-	announced := m.versions
-	m.versions = map[string]Version{}
+	versions := []Version{}
 	for index := range commit.Writes {
 		write := &commit.Writes[index]
-		if t.queues[write.Key] == nil || write.Operation == head.OperationAppend || write.Operation == head.OperationCheckLegacy {
+		if !t.hasQueueLocked(write.Key) || write.Operation == head.OperationAppend || write.Operation == head.OperationCheckLegacy {
 			continue
 		}
 		version := Version{Entry: tree.Entry{Key: write.Key, Transaction: m.Transaction}, IsPredicted: true}
 		if version.IsUnknown = write.IsExternal || write.Operation != head.OperationPut && write.Operation != head.OperationDelete; !version.IsUnknown {
 			value, _ := head.EvaluateWrite(write, head.AbsentValue, nil)
 			version.Value, version.Flags = value.Bytes, value.Flags
-		} else if known := announced[write.Key]; write.Operation == head.OperationPut && len(known.Value) > head.MaxSmallPredictionSize &&
-			head.DigestValue(known.Value, false) == head.DigestValue(write.Value, true) {
-			version = known // The Commit references the value that it has announced.
+		} else if announced := m.selectVersions(keyrange.ForKey(write.Key)); len(announced) > 0 {
+			version = announced[0]
 		}
-		m.versions[write.Key] = version
+		if last := len(versions) - 1; last >= 0 && versions[last].Key == write.Key {
+			versions = versions[:last]
+		}
+		versions = append(versions, version)
 	}
+	slices.SortStableFunc(versions, compareKeys)
+	m.versions = versions
 }
 
 // predictTimestampLocked chooses a timestamp above those of the earlier members, and of the other Commits that apply within delay.
@@ -172,19 +185,35 @@ func (t *Table) predictVersions(m *member) (versions []Version, awaited chan str
 		if source == nil {
 			continue
 		}
-		version := source.versions[q.key]
-		if m.isYielding = m.isYielding || m.YieldDelay > 0 && q.streak.checkIsOver(m); version.IsUnknown || m.ReadsStored || m.isYielding {
+		if m.isYielding = m.isYielding || m.YieldDelay > 0 && q.streak.checkIsOver(m); m.ReadsStored || m.isYielding {
 			return nil, source.getNextEvent()
+		}
+		writers := q.listWriters(source)
+		if unpredictable := q.findUnpredictableWriter(writers); unpredictable != nil {
+			return nil, unpredictable.getNextEvent()
 		}
 		if m.NeedsTimestamps {
 			q.pinTimestamps(source)
-			version.Timestamp = source.timestamp
 		}
-		versions, sources = append(versions, version), append(sources, source)
+		hasReadEarlier := false
+		for _, writer := range slices.Backward(writers) {
+			for _, version := range writer.selectVersions(q.keys) {
+				if m.NeedsTimestamps {
+					version.Timestamp = writer.timestamp
+				}
+				versions = append(versions, version)
+			}
+			if !hasReadEarlier { // A writer that has had its turn fails with those before it.
+				sources, hasReadEarlier = append(sources, writer), writer.hasHadTurn()
+			}
+		}
 	}
 	m.sources = sources
-	return versions, nil
+	slices.SortStableFunc(versions, compareKeys) // The last writer of a key comes first.
+	return slices.CompactFunc(versions, func(first, second Version) bool { return first.Key == second.Key }), nil
 }
+
+func compareKeys(first, second Version) int { return strings.Compare(first.Key, second.Key) }
 
 // pinTimestamps fixes the timestamps of last and of the members before it, in ascending order.
 func (q *keyQueue) pinTimestamps(last *member) {

@@ -32,6 +32,8 @@ type Request struct {
 	Priority uint64
 	// RewrittenKeys are read and written. ReadKeys are only read, so the turn includes those that others are writing.
 	RewrittenKeys, ReadKeys []string
+	// Ranges are scanned, and some of their keys are written. The start of each is one of RewrittenKeys.
+	Ranges []head.Extent
 	// WaitTimeout bounds the wait for the turn, and TurnTimeout the turn.
 	WaitTimeout, TurnTimeout time.Duration
 	// Backoff delays a turn that has no predicted version to read. It applies without an owner, where instances race for the head.
@@ -82,17 +84,19 @@ type Table struct {
 	// hasQueues mirrors len(queues) > 0, so that uncontended requests take no lock.
 	hasQueues atomic.Bool
 
-	mutex        sync.Mutex
-	queues       map[string]*keyQueue
+	mutex  sync.Mutex
+	queues map[string]*keyQueue
+	// rangeQueues has those of queues that have more than one key.
+	rangeQueues  []*keyQueue
 	members      map[tree.TransactionID]*member
 	lastSequence uint64
 	// clockBounds has, by start key, the highest clock that a head can have after its PUT in flight.
 	clockBounds map[string]uint64
 }
 
-// keyQueue is the state of one key.
+// keyQueue is the state of one key, or of the requested ranges that start at it.
 type keyQueue struct {
-	key string
+	keys keyrange.Range
 	// waiters have not had their turn, and are in the order of compareMembers.
 	waiters []*member
 	// running has the turn, or is nil.
@@ -198,13 +202,16 @@ func (t *Table) addWaiter(request Request) *member {
 	for _, key := range request.RewrittenKeys {
 		m.addQueue(t.openQueueLocked(key))
 	}
+	for _, extent := range request.Ranges {
+		t.extendQueueLocked(extent.Keys)
+	}
 	for _, key := range request.ReadKeys {
 		if q := t.queues[key]; q != nil && q.hasWriter() || request.HasLost && len(request.RewrittenKeys) == 0 {
 			m.addQueue(t.openQueueLocked(key))
 		}
 	}
 	for _, q := range m.queues {
-		if m.writesKey(q.key) && (request.HasLost || q.hasWriter()) {
+		if m.writesIn(q) && (request.HasLost || q.hasWriter()) {
 			q.contendedAt = time.Now()
 		}
 		index, _ := slices.BinarySearchFunc(q.waiters, m, compareMembers)
@@ -221,7 +228,7 @@ func compareMembers(first, second *member) int {
 // openQueueLocked returns the queue of key, which exists until it has been idle for policy.ContentionMemory.
 func (t *Table) openQueueLocked(key string) *keyQueue {
 	if t.queues[key] == nil {
-		t.queues[key] = &keyQueue{key: key}
+		t.queues[key] = &keyQueue{keys: keyrange.ForKey(key)}
 		t.hasQueues.Store(true)
 		t.scheduleRemoval(t.queues[key])
 	}
@@ -241,7 +248,8 @@ func (t *Table) scheduleRemoval(q *keyQueue) {
 		for _, m := range q.members {
 			t.forgetMemberLocked(m)
 		}
-		if delete(t.queues, q.key); len(t.queues) == 0 {
+		t.rangeQueues = slices.DeleteFunc(t.rangeQueues, func(other *keyQueue) bool { return other == q })
+		if delete(t.queues, q.keys.Start); len(t.queues) == 0 {
 			clear(t.clockBounds)
 			t.hasQueues.Store(false)
 		}

@@ -111,13 +111,22 @@ func (h *Head) recordLoad(r *Request, environment *Environment) {
 	}
 }
 
-// IsSerialUpdate reports whether r reads and rewrites the head's newest version.
+// IsSerialUpdate reports whether r reads the head's newest version, and rewrites its key or a range that it has scanned.
 // Such requests cannot share a PUT, so they are no reason to combine or split.
 func (h *Contents) IsSerialUpdate(r *Request) bool {
 	reads := readKeys{reads: r.Reads}
+	isNewestRewrite := func(entry tree.Entry) bool {
+		return entry.Timestamp == h.MaxCommitTimestamp && entry.Flags&FlagReadModifyWrite != 0
+	}
+	hasScan := slices.ContainsFunc(r.Reads, func(read Read) bool { return !read.Keys.IsSingleKey() })
+	if hasScan && slices.ContainsFunc(r.Writes, func(write Write) bool { return reads.containsKey(write.Key) }) {
+		return slices.ContainsFunc(r.Reads, func(read Read) bool {
+			return slices.ContainsFunc(tree.SelectEntries(h.Live, read.Keys), isNewestRewrite)
+		})
+	}
 	return len(r.Reads) > 0 && slices.ContainsFunc(r.Writes, func(write Write) bool {
 		entry, found := h.FindBufferedVersion(write.Key)
-		return found && entry.Timestamp == h.MaxCommitTimestamp && entry.Flags&FlagReadModifyWrite != 0 && reads.containsKey(write.Key)
+		return found && isNewestRewrite(entry) && reads.containsKey(write.Key)
 	})
 }
 

@@ -21,6 +21,12 @@ var turnMutations = []Mutation{
 	{"reused-range-skips-validation", scenarios, "TestRangeThatIsReusedInTurnIsValidated", []Edit{
 		{"internal/txn/speculation.go", `append(result.reads, covering)`, `nil`},
 	}},
+	{"predicted-range-entry-skips-validation", scenarios, "TestScanInTurnRerunsIfItsPredecessorFails", []Edit{
+		{"internal/txn/range_turn.go", `append(t.reusedReads, head.NewChainedRead(version, true))`, `t.reusedReads[:]`},
+	}},
+	{"range-in-turn-skips-validation", scenarios, "TestScanInTurnIsValidated", []Edit{
+		{"internal/txn/range_turn.go", `append(t.reusedReads, passed)`, `t.reusedReads[:]`},
+	}},
 	{"digest-omits-value", heads, "TestChainedReadNamesEveryPredictedField", []Edit{
 		{"internal/format/head/chained.go", `e.PutString(version.Value)`, ``},
 	}},

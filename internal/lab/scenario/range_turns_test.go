@@ -1,0 +1,154 @@
+package scenario_test
+
+import (
+	"errors"
+	"fmt"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/nuvola-fleet/ledger"
+	"github.com/nuvola-fleet/ledger/internal/lab/scenario"
+)
+
+// runClosuresInBothModes runs callCount closures at once on three instances. Each has to commit or to return ErrKeyExists.
+func runClosuresInBothModes(t *testing.T, callCount int, prepare func(c *cluster), newClosure func(index int) closure, check func(c *cluster)) {
+	for _, hasPeers := range []bool{false, true} {
+		t.Run(fmt.Sprint("hasPeers=", hasPeers), func(t *testing.T) {
+			runScenario(t, threePartitions, func(c *cluster) {
+				prepare(c)
+				var instances []*instance
+				if !hasPeers {
+					instances = c.openInstances(3)
+				} else {
+					for _, m := range c.openFleet(3).members {
+						instances = append(instances, m.instance)
+					}
+				}
+				var calls sync.WaitGroup
+				for index := range callCount {
+					calls.Go(func() {
+						if _, err := instances[index%len(instances)].RunTransaction(c.t.Context(), newClosure(index)); err != nil && !errors.Is(err, ledger.ErrKeyExists) {
+							c.t.Errorf("call %d: %v", index, err)
+						}
+					})
+				}
+				calls.Wait()
+				check(c)
+			}, withFixedLayout)
+		})
+	}
+}
+
+func (c *cluster) requireDistinctValues(prefix string, expectedCount int) {
+	c.t.Helper()
+	entries, err := c.operator.GetRange(c.t.Context(), ledger.Query{Prefix: prefix})
+	requireEqual(c.t, "err", err, nil)
+	values := map[string]bool{}
+	for _, entry := range entries {
+		values[string(entry.Value)] = true
+	}
+	requireEqual(c.t, "entryCount", len(entries), expectedCount)
+	requireEqual(c.t, "valueCount", len(values), expectedCount)
+	for index := range expectedCount {
+		requireEqual(c.t, fmt.Sprint("has value ", index), values[fmt.Sprint(index)], true)
+	}
+}
+
+// Each closure inserts the count of the keys in a range into it. Every tenth fails in another partition, after its successors have read its key.
+func TestClosuresThatCountRangeSeeEveryCommittedInsert(t *testing.T) {
+	const callCount, failureInterval = 200, 10
+	runClosuresInBothModes(t, callCount, func(c *cluster) { c.operator.commitValues("b/taken=1") }, func(index int) closure {
+		return func(tx *ledger.Tx) error {
+			entries, err := tx.GetRange(ledger.Query{Prefix: "a/"})
+			if tx.InsertValue(fmt.Sprint("a/", index), fmt.Append(nil, len(entries))); index%failureInterval == 0 {
+				tx.InsertValue("b/taken", nil)
+			}
+			return err
+		}
+	}, func(c *cluster) { c.requireDistinctValues("a/", callCount-callCount/failureInterval) })
+}
+
+// Each closure moves the first or the last entry of a range. Its scan has to pass the keys that earlier turns have deleted.
+func TestClosuresThatPopRangeTakeEachEntryOnce(t *testing.T) {
+	const callCount = 200
+	fillRange := func(c *cluster) {
+		var values []string
+		for index := range callCount {
+			values = append(values, fmt.Sprintf("a/%03d=%d", index, index))
+		}
+		c.operator.commitValues(values...)
+	}
+	runClosuresInBothModes(t, callCount, fillRange, func(index int) closure {
+		return func(tx *ledger.Tx) error {
+			entries, err := tx.GetRange(ledger.Query{Prefix: "a/", Limit: 1, Reverse: index%2 == 0})
+			for _, entry := range entries {
+				tx.DeleteValue(entry.Key)
+				tx.PutValue(fmt.Sprint("a2/", index), entry.Value)
+			}
+			return err
+		}
+	}, func(c *cluster) {
+		c.requireDistinctValues("a/", 0)
+		c.requireDistinctValues("a2/", callCount)
+	})
+}
+
+// insertCount inserts the count of the keys under a/ as the value of key.
+func insertCount(key string) closure {
+	return func(tx *ledger.Tx) error {
+		entries, err := tx.GetRange(ledger.Query{Prefix: "a/"})
+		tx.InsertValue(key, fmt.Append(nil, len(entries)))
+		return err
+	}
+}
+
+func TestScanInTurnIsValidated(t *testing.T) {
+	runScenario(t, nil, func(c *cluster) {
+		writer, runCount := c.openInstance(), 0
+		writer.commitTransaction(joinClosures(insertCount("a/last"), func(*ledger.Tx) error {
+			if runCount++; runCount <= 2 {
+				c.operator.commitTransaction(insertCount(fmt.Sprint("a/", runCount)))
+			}
+			return nil
+		}))
+		writer.requireEvent("attempts:chained")
+		c.requireValues("a/last=2")
+	})
+}
+
+// The first call fails on a key outside the range, after the second has read its insert. It then inserts nothing.
+func TestScanInTurnRerunsIfItsPredecessorFails(t *testing.T) {
+	runScenario(t, nil, func(c *cluster) {
+		writer, rules, runCount := c.openInstance(), make(chan *scenario.Rule, 1), 0
+		match := c.matchHead(scenario.MethodPut, "a")
+		first := writer.startTransaction(func(tx *ledger.Tx) error {
+			if _, err := tx.GetValue("stop"); !errors.Is(err, ledger.ErrNotFound) {
+				return err
+			}
+			err := insertCount("a/first")(tx)
+			switch runCount++; runCount {
+			case 1:
+				c.operator.commitTransaction(insertCount("a/other"))
+			case 2:
+				rules <- writer.SuspendRequests(match)
+			}
+			return err
+		})
+		put := waitForChannel(c.t, "second run", rules)
+		c.waitForMatch(put)
+		hasReadPrediction := false
+		second := writer.startTransaction(joinClosures(insertCount("a/second"), func(tx *ledger.Tx) error {
+			value, err := tx.GetValue("a/second")
+			hasReadPrediction = hasReadPrediction || string(value) == "2"
+			return err
+		}))
+		time.Sleep(2 * scenario.RoundTrip)
+		c.operator.commitValues("stop=1")
+		put.ReleaseRequests()
+		first.requireCommit()
+		second.requireCommit()
+		requireEqual(c.t, "hasReadPrediction", hasReadPrediction, true)
+		c.requireValues("a/first="+absent, "a/second=1")
+	})
+}
