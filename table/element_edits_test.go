@@ -57,7 +57,7 @@ func TestPutOfEditedArrayIsExactOrRefused(t *testing.T) {
 			} else if next == knownText {
 				expected = stored // It sees no edit.
 			}
-			mergedText, err := schema.MergePut(string(storedText), next)
+			mergedText, err := schema.MergePut(string(storedText), next, 0)
 			if err != nil && next != knownText {
 				continue
 			}

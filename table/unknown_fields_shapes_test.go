@@ -54,7 +54,7 @@ func (c shapeCodec) getSchema() *recordvalue.Schema {
 }
 
 func (c shapeCodec) mergePut(stored string, next []byte) ([]byte, error) {
-	merged, err := c.getSchema().MergePut(stored, string(next))
+	merged, err := c.getSchema().MergePut(stored, string(next), 0)
 	return []byte(merged), err
 }
 

@@ -78,3 +78,18 @@ func TestUntypedPutGetsVersionThatNamesNoMember(t *testing.T) {
 		t.Errorf("text=%s, expected %s", text, stored)
 	}
 }
+
+// Version 1 adds the bit 8, and names only another member. The untyped put leaves the record at version 0.
+func TestOlderPutKeepsValueOfUntypedPutInUnnamedMember(t *testing.T) {
+	const stored = `{"Mask":9}`
+	type grant struct{ Mask permissionMask }
+	db, older := ledgertest.OpenDatabase(t), table.NewTable[string, grant]("accounts")
+	requireSuccess(t, putValue(t, db, older, grant{1}))
+	requireSuccess(t, insertZeroValue(t, db, table.NewTable[string, struct{ Mask int }]("accounts", table.WithSchemaVersion(1, "Owner")), "other"))
+	requireSuccess(t, putValue(t, db, older, grant{2}))
+	requireSuccess(t, replaceUntypedRecord(t, db, "accounts", "key", stored))
+	requireError(t, putValue(t, db, older, grant{3}), table.ErrSchemaMismatch)
+	if text := requireResult(accountTexts.LoadRecord(t.Context(), db, "key"))(t).Value; text != stored {
+		t.Errorf("text=%s, expected %s", text, stored)
+	}
+}

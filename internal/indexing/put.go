@@ -3,6 +3,7 @@ package indexing
 import (
 	"encoding/json"
 	"fmt"
+	"math"
 	"slices"
 
 	"github.com/nuvola-fleet/ledger/internal/catalog"
@@ -55,9 +56,8 @@ func (s *RunState) mergePuts(change *recordChange) (err error) {
 		if merged.IsTombstone() {
 			merged = change.final
 			merged.Value = put.value
-		} else if merged.Value, err = put.table.Values.MergePut(merged.Value, put.value); err != nil {
-			return fmt.Errorf("%w: record %v of table %q: %w; use the current value type, name a changed member in WithSchemaVersion, or call ReplaceRecord to discard the stored value",
-				catalog.ErrSchemaMismatch, change.table.DescribeKey(change.final.Key), change.table.Name, err)
+		} else if merged.Value, err = s.mergePut(change, merged.Value, put); err != nil {
+			return err
 		}
 	}
 	if merged.Value != change.final.Value {
@@ -66,4 +66,21 @@ func (s *RunState) mergePuts(change *recordChange) (err error) {
 	}
 	change.base, change.hasBase, change.puts = change.final, true, nil
 	return s.Transaction.GetError() // Further merged values would only take memory.
+}
+
+// mergePut returns the value that put stores over stored. It reads the catalog only if the table's schema version decides the result.
+func (s *RunState) mergePut(change *recordChange, stored string, put pendingPut) (string, error) {
+	merged, err := put.table.Values.MergePut(stored, put.value, math.MaxUint64)
+	if err == nil {
+		return merged, nil
+	}
+	table, err := s.LoadStoredTable(put.table)
+	if err != nil {
+		return "", err
+	}
+	if merged, err = put.table.Values.MergePut(stored, put.value, table.SchemaVersion); err != nil {
+		return "", fmt.Errorf("%w: record %v of table %q: %w; use the current value type, name a changed member in WithSchemaVersion, or call ReplaceRecord to discard the stored value",
+			catalog.ErrSchemaMismatch, change.table.DescribeKey(change.final.Key), change.table.Name, err)
+	}
+	return merged, nil
 }

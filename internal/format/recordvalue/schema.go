@@ -45,15 +45,16 @@ func (e *LossError) Error() string {
 }
 
 // MergePut returns the value that a put of next stores over stored, or a *LossError. All three are results of AddVersion.
-// The result decodes as next does, and has the higher of the two versions.
-func (s *Schema) MergePut(stored, next string) (string, error) {
+// The result decodes as next does, and has the higher of the two versions. tableVersion is at least the highest version of the table:
+// a writer without the Go type may have stored values of that version in a record of a lower one. A higher tableVersion only refuses more.
+func (s *Schema) MergePut(stored, next string, tableVersion uint64) (string, error) {
 	stored, storedVersion := CutVersion(stored)
 	next, _ = CutVersion(next)
-	merged, err := s.mergeValues(stored, storedVersion, next)
+	merged, err := s.mergeValues(stored, storedVersion, next, storedVersion > s.Version || tableVersion > s.Version)
 	return AddVersion(merged, max(storedVersion, s.Version)), err
 }
 
-func (s *Schema) mergeValues(storedText string, storedVersion uint64, nextText string) (string, error) {
+func (s *Schema) mergeValues(storedText string, storedVersion uint64, nextText string, isStoredNewer bool) (string, error) {
 	knownText, decodeErr := s.ReencodeValue(storedText)
 	if knownText == storedText || !json.Valid([]byte(storedText)) || !json.Valid([]byte(nextText)) {
 		return nextText, nil
@@ -65,7 +66,7 @@ func (s *Schema) mergeValues(storedText string, storedVersion uint64, nextText s
 		}
 	}
 	if decodeErr != nil || !json.Valid([]byte(knownText)) {
-		if path, isMissing := findMissingMember(stored, next); isMissing || storedVersion > s.Version {
+		if path, isMissing := findMissingMember(stored, next); isMissing || isStoredNewer {
 			return "", &LossError{path, fmt.Sprintf("would be lost, because this program cannot decode the record (%v)", decodeErr)}
 		}
 		return nextText, nil
@@ -74,7 +75,7 @@ func (s *Schema) mergeValues(storedText string, storedVersion uint64, nextText s
 		return nextText, nil
 	}
 	known, root := parseNode(knownText), location{valueType: s.Type}
-	m := merger{isStoredNewer: storedVersion > s.Version}
+	m := merger{isStoredNewer: isStoredNewer}
 	merged, err := m.mergeValues(root, stored, known, next)
 	if err != nil && s.exemptRandomizedScalars(storedText, known) {
 		m.keptPaths = nil
