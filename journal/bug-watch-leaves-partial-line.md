@@ -6,8 +6,8 @@
 
 **Cause.** The buffer was written whenever it had 64 KiB, and the restart appended to the fragment.
 
-**Fix.** Each write is whole lines. That alone is not enough, because a kill or a full disk can shorten one write. So a run first removes an incomplete JSON object from the end of a regular file; its cursor was never saved. Other text gets a line end.
+**Fix.** Each write is whole lines. That alone is not enough, because a kill or a full disk can shorten one write. So a run first overwrites an incomplete JSON object at the end of a regular file with spaces; its cursor was never saved. Other text gets a line end.
 
-**Cost.** One read of up to 16 MiB at the start. The repair needs `/proc` and permission to read the file.
+**Cost.** One read of up to 16 MiB at the start. The repair needs `/proc` and permission to open the file.
 
 **Tests.** `TestWatchRepairsLastLineOfItsOutput` and `TestWatchWritesWholeLines`.

@@ -24,8 +24,9 @@ func (w lineWriter) Write(lines []byte) (int, error) {
 // maxPartialLineSize is above the size of a line with the largest value or cursor.
 const maxPartialLineSize = 16 << 20
 
-// repairLastLine makes output end with a whole line, if it is a regular file. A kill, a full disk or a power loss can
-// interrupt any write. It removes the start of a JSON object, and ends any other text. It returns the count of removed bytes.
+// repairLastLine lets the next line of output be valid JSON, if output is a regular file. A kill, a full disk or a power loss can interrupt
+// any write. It overwrites the start of a JSON object with spaces, and ends any other text. It returns the count of overwritten bytes.
+// It never truncates, because other processes may be appending to the file.
 func repairLastLine(output io.Writer) (int, error) {
 	file, isFile := output.(*os.File)
 	if !isFile {
@@ -35,29 +36,40 @@ func repairLastLine(output io.Writer) (int, error) {
 	if err != nil || !info.Mode().IsRegular() || info.Size() == 0 {
 		return 0, err
 	}
-	line, err := readPartialLine(file, info.Size())
-	if err != nil || len(line) == 0 {
+	// The shell has opened file only for appending.
+	editor, err := os.OpenFile(fmt.Sprintf("/proc/self/fd/%d", file.Fd()), os.O_RDWR, 0)
+	if err != nil {
 		return 0, nil //nolint:nilerr // The output may be unreadable by design.
 	}
-	if line[0] != '{' && line[0] != 0 || json.Valid(line) || len(line) == maxPartialLineSize {
-		_, err = file.WriteString("\n")
+	defer editor.Close()
+	if line, err := readPartialLine(editor, info.Size()); err != nil || len(line) == 0 {
 		return 0, err
 	}
-	end := info.Size() - int64(len(line))
-	if err = file.Truncate(end); err == nil {
-		_, err = file.Seek(end, io.SeekStart)
+	// That may be another process's write in progress. An append waits for it, so whatever precedes the appended space is final.
+	if _, err := file.Seek(0, io.SeekEnd); err != nil {
+		return 0, err
 	}
-	return len(line), err
+	if _, err := file.WriteString(" "); err != nil {
+		return 0, err
+	}
+	end, err := file.Seek(0, io.SeekCurrent)
+	if err != nil {
+		return 0, err
+	}
+	line, err := readPartialLine(editor, end-1)
+	if err != nil || len(line) == 0 {
+		return 0, err
+	}
+	if line[0] != '{' && line[0] != 0 || json.Valid(line) || len(line) == maxPartialLineSize {
+		_, err = editor.WriteAt([]byte("\n"), end-1)
+		return 0, err
+	}
+	return editor.WriteAt(bytes.Repeat([]byte(" "), len(line)), end-1-int64(len(line)))
 }
 
-// readPartialLine returns up to maxPartialLineSize bytes after the last line end of file, which the shell has opened only for writing.
-func readPartialLine(file *os.File, size int64) ([]byte, error) {
-	reader, err := os.Open(fmt.Sprintf("/proc/self/fd/%d", file.Fd()))
-	if err != nil {
-		return nil, err
-	}
-	defer reader.Close()
-	tail := make([]byte, min(size, maxPartialLineSize))
-	_, err = reader.ReadAt(tail, size-int64(len(tail)))
-	return tail[bytes.LastIndexByte(tail, '\n')+1:], err
+// readPartialLine returns up to maxPartialLineSize bytes between the last line end of file and the offset end, without leading spaces.
+func readPartialLine(file *os.File, end int64) ([]byte, error) {
+	tail := make([]byte, min(end, maxPartialLineSize))
+	_, err := file.ReadAt(tail, end-int64(len(tail)))
+	return bytes.TrimLeft(tail[bytes.LastIndexByte(tail, '\n')+1:], " "), err
 }

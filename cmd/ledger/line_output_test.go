@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"runtime"
 	"strings"
+	"sync"
 	"testing"
 
 	"github.com/spf13/cobra"
@@ -30,9 +31,11 @@ func TestWatchRepairsLastLineOfItsOutput(t *testing.T) {
 	}
 	for content, expected := range map[string]string{
 		"{}\n":            "{}\n",
-		"{}\n{\"key\":\"": "{}\n",
-		"{\"ke":           "",
-		"{}\n\x00\x00":    "{}\n",
+		"{}\n{\"key\":\"": "{}\n" + strings.Repeat(" ", 9),
+		"{\"ke":           strings.Repeat(" ", 5),
+		"{}\n  ":          "{}\n  ",
+		"{}\n  {":         "{}\n    ",
+		"{}\n\x00\x00":    "{}\n   ",
 		"{}\n{\"key\":1}": "{}\n{\"key\":1}\n",
 		"a note":          "a note\n",
 	} {
@@ -43,6 +46,38 @@ func TestWatchRepairsLastLineOfItsOutput(t *testing.T) {
 		expected += `{"checkpoint":0,"cursor":""}` + "\n"
 		if actual, readErr := os.ReadFile(path); err != nil || readErr != nil || string(actual) != expected {
 			t.Errorf("content=%q: output=%q err=%v, expected %q", content, actual, errors.Join(err, readErr), expected)
+		}
+	}
+}
+
+func TestRepairKeepsLinesThatAnotherProcessAppends(t *testing.T) {
+	const lineCount = 200
+	path, line := filepath.Join(t.TempDir(), "changes.jsonl"), `{"value":"`+strings.Repeat("a", 256<<10)+`"}`
+	openOutput := func() *os.File {
+		file, err := os.OpenFile(path, os.O_WRONLY|os.O_APPEND|os.O_CREATE, 0o600)
+		if err != nil {
+			t.Fatal(err)
+		}
+		t.Cleanup(func() { _ = file.Close() })
+		return file
+	}
+	output, otherOutput := openOutput(), openOutput()
+	for range lineCount {
+		var writer sync.WaitGroup
+		writer.Go(func() {
+			if _, err := otherOutput.WriteString(line + "\n"); err != nil {
+				t.Error(err)
+			}
+		})
+		for range 20 {
+			if _, err := repairLastLine(output); err != nil {
+				t.Error(err)
+			}
+		}
+		writer.Wait()
+		content, err := os.ReadFile(path)
+		if err := errors.Join(err, output.Truncate(0)); err != nil || strings.TrimRight(string(content), " ") != line+"\n" {
+			t.Fatalf("size=%d err=%v, expected one whole line of %d bytes", len(content), err, len(line)+1)
 		}
 	}
 }

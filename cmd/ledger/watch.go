@@ -202,7 +202,7 @@ func writeBatches[Change any](w *watcher, batches iter.Seq2[ledger.FeedBatch[Cha
 	if removedSize, err := repairLastLine(w.command.OutOrStdout()); err != nil {
 		return err
 	} else if removedSize > 0 {
-		w.command.PrintErrf("Removed a partial line of %d bytes from the end of the output.\n", removedSize)
+		w.command.PrintErrf("Overwrote a partial line of %d bytes at the end of the output with spaces.\n", removedSize)
 	}
 	output := lineWriter{bufio.NewWriterSize(w.command.OutOrStdout(), 64<<10)}
 	encoder := jsonl.NewEncoder(output)

@@ -1,0 +1,15 @@
+# A starting watch removed the changes that another was writing
+
+**Found by** a model-run test on real processes. Version 0.5 passes.
+
+**Symptom.** Two `ledger watch >> FILE` share one file. As one starts, 5 to 9 of 100 changes of the other vanish behind its saved cursor.
+
+**Cause.** A regression from [the repair of a partial line](bug-watch-leaves-partial-line.md). A file's size grows during one large write, so the repair took that write for a partial line, and truncated the file.
+
+| Option | Result |
+| --- | --- |
+| Lock the file for each write and for the repair | Other programs, and version 0.5, take no lock |
+| Check the size again before the truncation | An append can still fall between the two |
+| **Append a space, and overwrite the partial line before it with spaces** | Chosen. The append waits for a write in progress, and no byte moves. JSON allows spaces before the next line |
+
+**Test.** `TestRepairKeepsLinesThatAnotherProcessAppends` depends on a race. It failed in 1 of 5 runs without the fix, and in none of 100 with it. `TestWatchRepairsLastLineOfItsOutput` now expects the spaces.
