@@ -9,7 +9,7 @@
 | The same | The isolated members' budget for reads doubles every 8 s, and most of it went to one head | In a fleet of over 64, each also keeps to its share of 32 MiB/s for each busy head | 43 to 66 MB/s before. [Unknown outcomes](bug-mailbox-commits-stay-in-doubt.md) fell from 0.22% to 0.01% | `TestIsolatedMemberOfLargeFleetDownloadsBusyHeadAtItsShare` |
 
 An isolated member also tried 50 members per second as references for its clock, and pinged them all when the network returned. In a fleet of over 64 it now tries five.
-With 600 members, the pings late in a cut fell from 46,000 to 10,000 per second, and those in the second after it from 430,000 to 110,000. That change has no test.
+With 600 members, the pings late in a cut fell from 46,000 to 10,000 per second, and those in the second after it from 430,000 to 110,000. `TestIsolatedMemberOfLargeFleetRarelyReplacesClockReferences` covers that.
 
 **Wrong guess.** The first budget for a head used the age of the cached revision. Each reply from the mailbox evicts that, so the budget had no effect.
 

@@ -10,7 +10,7 @@ Traces of those transactions showed that nearly all were near a move or a split 
 | A new owner read the slots before it opened the mailbox, dropped the calls, and remembered them as read | It reads those slots again | `TestNewOwnerServesCallThatItHasReadBeforeOpening` |
 | A lost call was repeated after 2 s, scaled by the 97th percentile of the PUTs. One slow server made that 4 s | The median scales it | `TestLostCallIsPostedAgainInTimeBesideSlowServer` |
 | After a slow Prewrite, the status of the mailbox had expired, so the Commit downloaded the head and was posted as a request | It counts as known for 9 s, and the call reads it again | The first test |
-| After a split, the search for the next head took two calls, could be refused as a new transaction, and did not wait for that mailbox | It takes one GET, has the priority of a Commit in doubt, and waits up to 1 s | None of its own |
+| After a split, the search for the next head took two calls, could be refused as a new transaction, and did not wait for that mailbox | It takes one GET, has the priority of a Commit in doubt, and waits up to 1 s | `TestCommitFollowsSplitThroughMailboxesWithoutRead`, for the GET |
 | A queue in the store delayed the published call time, and refused transactions kept downloading the replies beside it | Callers refuse after two slow GETs of the status. A busy mailbox has no replies in that object. A Commit also needs the time of its instance's last call | `TestMailboxOnSaturatedStorageNodeRefusesMostCallsThatWouldTimeOut` |
 
 ## Measurements

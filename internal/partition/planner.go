@@ -88,12 +88,19 @@ func (p Planner) EstimatePostingDelay(view *View) time.Duration {
 	return p.manager.Writers.Outboxes.EstimateDelay(view.Load.Group)
 }
 
-// AdmitTransaction returns overload.ErrShed if the route to view's head has no capacity for a transaction that has sent nothing.
-func (p Planner) AdmitTransaction(ctx context.Context, view *View) error {
-	if !view.IsPartial() {
+// AdmitTransaction returns overload.ErrShed if the routes to the heads of views have no capacity for a transaction that has sent nothing.
+// The last takes its Commit.
+func (p Planner) AdmitTransaction(ctx context.Context, views []*View) error {
+	var starts []string
+	for _, view := range views {
+		if view.IsPartial() {
+			starts = append(starts, view.Keys.Start)
+		}
+	}
+	if len(starts) == 0 {
 		return nil
 	}
-	return p.manager.Peers.AdmitTransaction(ctx, view.Keys.Start)
+	return p.manager.Peers.AdmitTransaction(ctx, starts)
 }
 
 // FindIndirectHead returns the head of key if that is probably indirect, or nil. It reads no head.

@@ -64,22 +64,22 @@ func GetReplyPollInterval(age, minInterval time.Duration) time.Duration {
 	return min(max(age/5, minInterval), 4*minInterval)
 }
 
-// GetAdmittedShare returns the share of the new transactions, with remaining until their deadlines, that may use a mailbox whose calls
-// take callTime. Without a queue most take less than usualTime. Each caller draws by itself, so the load settles where the share matches the capacity.
-func GetAdmittedShare(callTime, usualTime, remaining time.Duration) float64 {
-	const sheddingRange = 0.75
-	if callTime > usualTime && remaining < usualTime+EstimateMailboxCallTime(callTime, usualTime) {
-		return 0 // Its Commit would be refused after its Prewrite.
+// GetAdmittedShare returns the share of the new transactions, with remaining until their deadlines, that may use mailboxes. The mean time of a
+// call is commitTime for their Commit, and at most maxCallTime before that. Without a queue most calls take less than usualTime.
+// Each caller draws by itself, so the load settles where the share matches the capacity. See journal/mailbox-overload.md.
+func GetAdmittedShare(maxCallTime, commitTime, usualTime, remaining time.Duration) float64 {
+	// These are ratios of the available to the required time. A long deadline counts as maxUsualTimeCount calls, and so does not lengthen the queue.
+	const minRatio, fullRatio, maxUsualTimeCount, minUsualTime = 1.15, 1.6, 7, 750 * time.Millisecond
+	if maxCallTime <= minUsualTime {
+		return 1 // Without a queue, a transaction that runs out of time delays no other.
 	}
-	excess := float64(callTime)/float64(max(usualTime*4/3, time.Duration(SlotMemory))) - 1
-	return min(max(1-excess/sheddingRange, 0), 1)
+	available := min(remaining, maxUsualTimeCount*max(usualTime, minUsualTime))
+	ratio := float64(available) / float64(maxCallTime+GetReplyAllowance(commitTime))
+	return min(max((ratio-minRatio)/(fullRatio-minRatio), 0), 1)
 }
 
-// EstimateMailboxCallTime returns the time within which nearly all calls have a reply if their mean is callTime. The mean without a
-// queue is about half of usualTime. What exceeds that is a wait, which varies widely and may still be growing.
-func EstimateMailboxCallTime(callTime, usualTime time.Duration) time.Duration {
-	return usualTime + 3*max(callTime-usualTime/2, 0)
-}
+// GetReplyAllowance returns the time from a posting within which nearly all calls have a reply, if the mean time of a call is callTime.
+func GetReplyAllowance(callTime time.Duration) time.Duration { return callTime * 3 / 2 }
 
 // GetOwnerStallTimeout returns how long a head that names slotCount slots must stay unchanged before their senders write it themselves.
 // A live owner has polled twice in the shortest. The more senders there are, the more their races would delay an owner that is only late.

@@ -50,7 +50,8 @@ func (s *pollStatistics) recordSwap(hasPollWon bool) {
 // planSwap returns the requests with which swap begins. pollsOwnPut means that the polls follow from swap.Budget.
 func (c *Client) planSwap(swap *Swap) (plan policy.Speculation, pollsOwnPut bool) {
 	plan = policy.Speculation{CopyCount: 1}
-	hasBudget := swap.Budget > 1 && swap.ReportAccepted == nil && len(swap.Body) <= policy.MaxSpeculationSize && !c.WasThrottled()
+	// A call through a mailbox takes most of a second, and needs the store's capacity more than those few milliseconds.
+	hasBudget := swap.Budget > 1 && swap.ReportAccepted == nil && len(swap.Body) <= policy.MaxSpeculationSize && !c.WasThrottled() && !c.Overload.IsFallingBack()
 	if !hasBudget && !swap.PollsObject && !swap.DuplicatesPut || !c.maySpeculate(swap.Name) {
 		return plan, false
 	}

@@ -195,3 +195,12 @@ func TestHeadAtThresholdOfSplitGetsCopiesAndPolls(t *testing.T) {
 		}
 	})
 }
+
+func TestOwnerOfMailboxSendsOnePutAndNoPoll(t *testing.T) {
+	runSwapper(t, &timedStore{putEffectDelay: 5 * time.Millisecond}, func(s *swapper) {
+		s.Overload.RecordFallback()
+		if putCount, getCount, _ := s.measureSwap(Swap{Budget: 2.5}); putCount != 1 || getCount != 0 {
+			s.t.Errorf("putCount=%d getCount=%d, expected 1 and 0", putCount, getCount)
+		}
+	})
+}

@@ -9,6 +9,7 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/base/failure"
 	"github.com/nuvola-fleet/ledger/internal/base/telemetry"
 	"github.com/nuvola-fleet/ledger/internal/overload"
+	"github.com/nuvola-fleet/ledger/internal/partition"
 	"github.com/nuvola-fleet/ledger/internal/policy"
 )
 
@@ -32,12 +33,11 @@ func (a *attempt) checkTimeToCommit(ctx context.Context) error {
 
 // waitForAdmission returns overload.ErrShed if the route to a head of the plan has no capacity. It precedes the attempt's first request.
 func (a *attempt) waitForAdmission(ctx context.Context) error {
+	views := make([]*partition.View, 0, 4)
 	for _, p := range a.plan.prewrites {
-		if err := a.partitions.Planner.AdmitTransaction(ctx, p.view); err != nil {
-			return err
-		}
+		views = append(views, p.view)
 	}
-	return a.partitions.Planner.AdmitTransaction(ctx, a.statusView)
+	return a.partitions.Planner.AdmitTransaction(ctx, append(views, a.statusView))
 }
 
 // estimatePostingTime returns the time to allow for the attempt's requests to combiners.

@@ -23,52 +23,66 @@ func (s *Service) computeCallTime(roundTrip time.Duration) time.Duration {
 	return 3*s.getPollInterval() + 6*roundTrip
 }
 
-// estimateCallTime returns the time within which most calls to the head at start have a reply.
+// estimateCallTime returns the mean time of a call to the head at start. The owner's figure ends with the PUT of the reply.
 func (s *Service) estimateCallTime(start string) time.Duration {
 	known, _ := s.statuses.Get(start)
-	return max(policy.EstimateMailboxCallTime(known.callTime, s.GetUsualCallTime()), s.computeCallTime(known.confirmedGetTime))
+	return max(known.callTime+s.getPollInterval()/2+2*s.store.GetRoundTrip(), s.GetUsualCallTime()*2/3, s.computeCallTime(known.confirmedGetTime)/2)
 }
 
-// answeredCall is the last call of an instance to one mailbox that has had a reply.
+// answeredCall is the last call of an instance that has had a reply. It shows the delays that no owner has published, such as the instance's lag.
 type answeredCall struct {
 	duration time.Duration
 	endedAt  time.Time
 }
 
-// HasTimeForCall reports whether a call to the head at start will probably have a reply by the deadline of ctx.
-// The published time lags behind a growing queue, so a call that has just ended counts too.
-func (s *Service) HasTimeForCall(ctx context.Context, start string) bool {
-	required := s.estimateCallTime(start)
-	if last, _ := s.lastCalls.Get(start); time.Since(last.endedAt) < time.Duration(policy.SlotMemory) {
-		required = max(required, min(last.duration, s.store.GetDelay(policy.MailboxTimeout))*5/4)
-	}
+// getPostingDeadline returns the time after which a call with ctx to the head at start might have no reply by the deadline of ctx.
+// It is zero for a call that is sent regardless.
+func (s *Service) getPostingDeadline(ctx context.Context, start string) time.Time {
 	deadline, hasDeadline := ctx.Deadline()
-	return !hasDeadline || time.Until(deadline) >= required
+	if !hasDeadline || overload.GetPriority(ctx) == overload.PriorityInDoubt {
+		return time.Time{}
+	}
+	allowance := policy.GetReplyAllowance(s.estimateCallTime(start))
+	if last := s.lastCall.Load(); last != nil && time.Since(last.endedAt) < time.Duration(policy.SlotMemory) {
+		allowance = max(allowance, min(last.duration, s.store.GetDelay(policy.MailboxTimeout)))
+	}
+	return deadline.Add(-allowance)
 }
 
-// AdmitTransaction returns overload.ErrShed if the mailbox of the head at start has no capacity for a transaction that has sent nothing.
-// It waits first, because each retry reads the reply object. Work that an overload must not end is only delayed.
-func (s *Service) AdmitTransaction(ctx context.Context, start string) error {
-	known, _ := s.statuses.Get(start)
+// refreshPostingDeadline is getPostingDeadline that first reads the status again if that deadline is near. The status of a
+// Commit dates from the plan of its transaction, and a slow Prewrite suggests that the calls have become slower since.
+func (s *Service) refreshPostingDeadline(ctx context.Context, start string) time.Time {
+	deadline := s.getPostingDeadline(ctx, start)
+	if deadline.IsZero() || time.Until(deadline) > 3*s.GetUsualCallTime() {
+		return deadline
+	}
+	statusContext, cancel := context.WithDeadline(ctx, deadline)
+	defer cancel()
+	if _, err := s.LoadView(statusContext, start, policy.SlotMemory/2); err != nil {
+		return deadline // It has passed, or the posting reports the error.
+	}
+	return s.getPostingDeadline(ctx, start)
+}
+
+// AdmitTransaction returns overload.ErrShed if the mailboxes of the heads at starts have no capacity for a transaction that has sent nothing.
+// The last takes its Commit. A refusal waits first, so that retries add little load. Work that an overload must not end is only delayed.
+func (s *Service) AdmitTransaction(ctx context.Context, starts ...string) error {
 	interval, remaining := s.store.GetDelay(policy.SlotMemory), time.Duration(math.MaxInt64)
 	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
 		remaining = time.Until(deadline)
 	}
-	// A transaction needs two calls. A single slow GET is no queue.
-	isTooSlow := func(getTime time.Duration) bool {
-		return getTime > 2*policy.ReferenceRoundTrip && remaining < 2*s.computeCallTime(getTime)
-	}
-	if isTooSlow(known.getTime) && !isTooSlow(known.confirmedGetTime) {
-		if _, err := s.LoadView(ctx, start, policy.Interval(0)); ctx.Err() != nil {
-			return err // The transaction's next request reports any other.
+	var maxCallTime, commitTime time.Duration
+	for _, start := range starts {
+		if err := s.confirmSlowGet(ctx, start); err != nil {
+			return err
 		}
-		known, _ = s.statuses.Get(start)
+		if s.IsKnownOpen(start) {
+			commitTime = s.estimateCallTime(start)
+			maxCallTime = max(maxCallTime, commitTime)
+		}
 	}
-	share := policy.GetAdmittedShare(known.callTime, s.GetUsualCallTime(), remaining)
-	if isTooSlow(known.confirmedGetTime) {
-		share = 0
-	}
-	if share == 1 || !s.IsKnownOpen(start) || s.admission.getFraction(interval, s.Settings.GetRandomFraction) < share {
+	share := policy.GetAdmittedShare(maxCallTime, commitTime, s.GetUsualCallTime(), remaining)
+	if share == 1 || s.admission.getFraction(interval, s.Settings.GetRandomFraction) < share {
 		return nil
 	}
 	s.Telemetry.CountEvent(telemetry.CommitOverloaded)
@@ -76,6 +90,15 @@ func (s *Service) AdmitTransaction(ctx context.Context, start string) error {
 		return err
 	}
 	return overload.ErrShed
+}
+
+// confirmSlowGet repeats the last GET of the status of the head at start if only that one was slow. A single slow GET is no queue.
+func (s *Service) confirmSlowGet(ctx context.Context, start string) error {
+	const maxGetTime = 6 * policy.ReferenceRoundTrip
+	if known, _ := s.statuses.Get(start); known.getTime > maxGetTime && known.confirmedGetTime <= maxGetTime {
+		_, _ = s.LoadView(ctx, start, policy.Interval(0)) // The transaction's next request reports a lasting error.
+	}
+	return ctx.Err()
 }
 
 // admissionDraw is the random number of all of an instance's decisions in one interval. The checks of a transaction's reads and heads then agree.
@@ -120,4 +143,23 @@ func (m *callTimeMeter) getMean(runningAges []time.Duration) time.Duration {
 		totalSeconds += age.Seconds()
 	}
 	return time.Duration(totalSeconds / (m.count + float64(len(runningAges)) + zeroCount) * float64(time.Second))
+}
+
+// slowAverage follows the mean call time within seconds as that rises, and far more slowly as it falls. The load of an admitted transaction
+// lasts for about 3 s, so callers that went by the current time alone would admit all and none in turn.
+type slowAverage struct {
+	value     time.Duration
+	updatedAt time.Time
+}
+
+// raiseToAverage adds current as a sample of at most maxSample, and returns the higher of it and the average.
+func (a *slowAverage) raiseToAverage(current, maxSample time.Duration) time.Duration {
+	const riseWindow, fallWindow = 3 * time.Second, 20 * time.Second
+	change, window := min(current, maxSample)-a.value, riseWindow
+	if change < 0 {
+		window = fallWindow
+	}
+	a.value += time.Duration(float64(change) * float64(min(time.Since(a.updatedAt), time.Second)) / float64(window))
+	a.updatedAt = time.Now()
+	return max(current, a.value)
 }

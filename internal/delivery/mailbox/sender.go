@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/nuvola-fleet/ledger/internal/base/background"
@@ -24,13 +25,30 @@ type call struct {
 	postCount                 int
 	// group is that of the last posting. seenRunningAt is the writtenAt of the last reply object that has listed the call as running.
 	group, seenRunningAt uint64
+	// withdrawAt, unless it is zero, is when the call ends with transport.ErrUnsent if its state is still callUnsent.
+	withdrawAt time.Time
+	state      atomic.Int32
 
 	done  chan struct{}
 	reply []byte
 	err   error
 }
 
-func (c *call) hasEnded() bool { return background.IsClosed(c.done) || c.ctx.Err() != nil }
+// Values of call.state. callSent includes a PUT that is in flight, or has an unknown outcome.
+const (
+	callUnsent int32 = iota
+	callSent
+	callWithdrawn
+)
+
+func (c *call) hasEnded() bool {
+	return background.IsClosed(c.done) || c.ctx.Err() != nil || c.state.Load() == callWithdrawn
+}
+
+// withdrawIfLate reports whether c is past its withdrawAt, and no owner can receive it.
+func (c *call) withdrawIfLate() bool {
+	return !c.withdrawAt.IsZero() && time.Until(c.withdrawAt) <= 0 && c.state.CompareAndSwap(callUnsent, callWithdrawn)
+}
 
 func (c *call) setResult(reply []byte, err error) {
 	if !background.IsClosed(c.done) {
@@ -50,7 +68,7 @@ type sender struct {
 	*Service
 	start string
 	wake  chan struct{}
-	// lostRaceCount counts the consecutive PUTs that another caller has preceded.
+	// lostRaceCount counts the consecutive PUTs that another caller has preceded. A refused GET of a slot counts as two.
 	lostRaceCount int
 	// groupSelector is random. It keeps the sender's calls in one group, so that they share polls.
 	groupSelector uint64
@@ -58,8 +76,17 @@ type sender struct {
 
 // SendCall posts request, of at most MaxMessageSize bytes, to a mailbox that LoadView has found open. With needsReply, it returns the
 // result of Owner.HandleCall: a reply, which is empty if it was too large, or transport.ErrOverloaded. Otherwise it returns after the PUT.
+// A call that is in no slot while its reply can still arrive in time ends with transport.ErrUnsent.
 func (s *Service) SendCall(ctx context.Context, start string, request []byte, needsReply bool) ([]byte, error) {
 	c := &call{postedCall: postedCall{id: s.Settings.GetRandom(), needsReply: needsReply, request: string(request)}, ctx: ctx, startedAt: time.Now(), done: make(chan struct{})}
+	var withdrawal <-chan time.Time
+	if needsReply {
+		if c.withdrawAt = s.refreshPostingDeadline(ctx, start); c.withdrawIfLate() {
+			return nil, transport.ErrUnsent
+		} else if !c.withdrawAt.IsZero() {
+			withdrawal = time.After(time.Until(c.withdrawAt))
+		}
+	}
 	s.senders.UpdateState(start, func(state *senderState) bool {
 		if state.wake == nil {
 			state.wake = make(chan struct{}, 1)
@@ -69,14 +96,20 @@ func (s *Service) SendCall(ctx context.Context, start string, request []byte, ne
 		background.NotifyChannel(state.wake)
 		return true
 	})
-	select {
-	case <-c.done:
-		if needsReply && c.err == nil {
-			s.lastCalls.Add(strings.Clone(start), answeredCall{time.Since(c.startedAt), time.Now()})
+	for {
+		select {
+		case <-c.done:
+			if needsReply && c.err == nil {
+				s.lastCall.Store(&answeredCall{time.Since(c.startedAt), time.Now()})
+			}
+			return c.reply, c.err
+		case <-withdrawal:
+			if c.withdrawIfLate() {
+				return nil, transport.ErrUnsent
+			}
+		case <-ctx.Done():
+			return nil, ctx.Err()
 		}
-		return c.reply, c.err
-	case <-ctx.Done():
-		return nil, ctx.Err()
 	}
 }
 
@@ -130,30 +163,22 @@ func (s *sender) runRound(ctx context.Context, calls []*call) error {
 }
 
 // postCalls adds batch to a random slot. The state that a lost race returns is as recent as a new GET, so it tries that slot twice.
+// It does not wait for a slot that the store refuses, because the others are on other servers.
 func (s *sender) postCalls(ctx context.Context, batch []*call) error {
 	known, _ := s.statuses.Get(s.start)
 	if known.slotCount == 0 {
 		return ErrClosed
 	}
-	slot, err := s.readSlot(ctx, Address{Start: s.start}, s.selectSlot(known))
-	if err != nil {
+	slot, err := s.readSlot(storeio.WithFinalRefusals(ctx), Address{Start: s.start}, s.selectSlot(known))
+	if errors.Is(err, objectstore.ErrThrottled) {
+		s.lostRaceCount += 2
+	} else if err != nil {
 		return err
 	}
-	entries := make([]postedCall, len(batch))
-	for range 2 {
-		for index, c := range batch {
-			if c.Header = transport.NewHeader(c.ctx); known.isGrouped {
-				c.queueTime = time.Since(c.startedAt).Truncate(time.Millisecond)
-			}
-			entries[index] = c.postedCall
-		}
-		indexes, isStored, err := slot.addEntries(ctx, entries)
-		if err != nil {
+	for putCount := 0; slot != nil && putCount < 2; putCount++ {
+		var isStored bool
+		if batch, isStored, err = s.putCalls(ctx, slot, batch, known); err != nil || isStored || len(batch) == 0 {
 			return err
-		}
-		if isStored {
-			s.recordPostings(batch, indexes, getGroup(slot.Index, known.isGrouped), known.slotCount)
-			return nil
 		}
 		s.lostRaceCount++
 		s.Telemetry.CountEvent(telemetry.StoreConflict)
@@ -162,8 +187,46 @@ func (s *sender) postCalls(ctx context.Context, batch []*call) error {
 	if err := background.SleepFor(ctx, s.Settings.AddJitter(s.store.GetDelay(policy.GetPutBackoff(s.lostRaceCount)))); err != nil {
 		return err
 	}
-	_, err = s.LoadView(ctx, s.start, policy.SlotMemory/2) // The owner may have added slots.
-	return err
+	return s.refreshStatus(ctx, policy.SlotMemory/2) // The owner may have added slots.
+}
+
+// refreshStatus is LoadView that keeps the earlier status if the store refuses the GET. Its retries would delay all calls of the sender.
+func (s *sender) refreshStatus(ctx context.Context, maxAge policy.Delay) error {
+	if _, err := s.LoadView(storeio.WithFinalRefusals(ctx), s.start, maxAge); !errors.Is(err, objectstore.ErrThrottled) {
+		return err
+	}
+	return nil
+}
+
+// putCalls sends one PUT with those calls of batch that have not ended, and returns them.
+func (s *sender) putCalls(ctx context.Context, slot *Slot, batch []*call, known status) (open []*call, isStored bool, err error) {
+	var entries []postedCall
+	var unsent []*call
+	for _, c := range batch {
+		if c.state.CompareAndSwap(callUnsent, callSent) {
+			unsent = append(unsent, c)
+		}
+		if c.hasEnded() {
+			continue
+		}
+		if c.Header = transport.NewHeader(c.ctx); known.isGrouped {
+			c.queueTime = max(time.Since(c.startedAt).Truncate(time.Millisecond), time.Millisecond)
+		}
+		open, entries = append(open, c), append(entries, c.postedCall)
+	}
+	indexes, outcome, err := slot.addEntries(ctx, entries)
+	switch outcome {
+	case putStored:
+		s.recordPostings(open, indexes, getGroup(slot.Index, known.isGrouped), known.slotCount)
+	case putUnapplied:
+		for _, c := range unsent {
+			if c.state.Store(callUnsent); c.withdrawIfLate() {
+				c.setResult(nil, transport.ErrUnsent)
+			}
+		}
+	case putUnknown: // The calls stay in callSent.
+	}
+	return open, outcome == putStored, err
 }
 
 // selectSlot returns the index of a random slot in the sender's group.
@@ -221,9 +284,7 @@ func (s *sender) pollReplies(ctx context.Context, calls []*call) error {
 		}
 	}
 	if hasLateCall && slices.ContainsFunc(calls, func(c *call) bool { return !c.hasEnded() }) { // Only group 0 shows whether the owner still serves.
-		if _, err := s.LoadView(storeio.WithFinalRefusals(ctx), s.start, policy.SlotMemory); !errors.Is(err, objectstore.ErrThrottled) {
-			return err
-		}
+		return s.refreshStatus(ctx, policy.SlotMemory)
 	}
 	if known, _ := s.statuses.Get(s.start); known.slotCount == 0 {
 		return ErrClosed
@@ -248,5 +309,5 @@ func (s *sender) applyReplyObject(c *call, object *replyObject) {
 }
 
 func (s *sender) scheduleRepost(c *call) {
-	c.postAt = time.Now().Add(max(time.Duration(c.postCount+1)*s.getUsualDelay(policy.SlotMemory), s.estimateCallTime(s.start)))
+	c.postAt = time.Now().Add(max(time.Duration(c.postCount+1)*s.getUsualDelay(policy.SlotMemory), policy.GetReplyAllowance(s.estimateCallTime(s.start))))
 }

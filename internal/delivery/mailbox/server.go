@@ -49,8 +49,9 @@ type server struct {
 	// calledAt is the time of the last call, or of the opening.
 	calledAt time.Time
 	// groups has nil for those after the first that have had no call.
-	groups    [policy.MaxGroupedSlotCount / policy.SlotGroupSize]*replyGroup
-	callTimes callTimeMeter
+	groups      [policy.MaxGroupedSlotCount / policy.SlotGroupSize]*replyGroup
+	callTimes   callTimeMeter
+	slowAverage slowAverage
 }
 
 // ServeCalls keeps the mailbox of the head at start open for as long as owner.ShouldServe.
@@ -112,7 +113,7 @@ func (v *server) getCallTime() time.Duration {
 			ages = append(ages, v.limitSample(time.Since(running.startedAt)))
 		}
 	}
-	return v.callTimes.getMean(ages)
+	return v.slowAverage.raiseToAverage(v.callTimes.getMean(ages), 2*v.GetUsualCallTime())
 }
 
 // limitSample bounds the weight of one call in the published time.
@@ -130,7 +131,7 @@ func (v *server) startHandler(c postedCall, slotIndex uint64, pollDelay time.Dur
 	}
 	v.Tasks.StartGoroutine(func(context.Context) {
 		defer v.Overload.ReleaseHandler(len(c.request))
-		ctx, cancel := c.NewContext(v.ctx, time.Now())
+		ctx, cancel := c.NewContext(v.ctx, running.receivedAt.Add(-min(pollDelay, time.Duration(policy.SlotMemory/2))))
 		defer cancel()
 		payload, err := v.owner.HandleCall(ctx, []byte(c.request))
 		g.endCall(running, c, payload, err)

@@ -16,6 +16,7 @@ import (
 	"fmt"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	lru "github.com/hashicorp/golang-lru/v2"
@@ -53,7 +54,7 @@ type Service struct {
 	senders     keyed.Map[senderState]
 	// openings has the time of the last RequestOpening that has sent a request.
 	openings  *lru.Cache[string, time.Time]
-	lastCalls *lru.Cache[string, answeredCall]
+	lastCall  atomic.Pointer[answeredCall]
 	admission admissionDraw
 
 	receiveRequests func(context.Context, []*head.Request)
@@ -93,9 +94,8 @@ func getMaxSlotCount(isGrouped bool) uint64 {
 func NewService(store *storeio.Client, names storeio.Names, receiveRequests func(context.Context, []*head.Request)) *Service {
 	statuses, _ := lru.New[string, status](maxStatusCount) // New fails only for a size below 1.
 	openings, _ := lru.New[string, time.Time](maxStatusCount)
-	lastCalls, _ := lru.New[string, answeredCall](maxStatusCount)
 	return &Service{
-		Services: store.Services, store: store, names: names, statuses: statuses, openings: openings, lastCalls: lastCalls,
+		Services: store.Services, store: store, names: names, statuses: statuses, openings: openings,
 		receiveRequests: receiveRequests, readers: map[Address]*reader{},
 	}
 }

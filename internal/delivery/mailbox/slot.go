@@ -76,14 +76,52 @@ func (s *Slot) AddRequests(ctx context.Context, requests []*head.Request) (index
 	for index, request := range requests {
 		calls[index] = postedCall{id: s.service.Settings.GetRandom(), request: encodeRequest(request)}
 	}
-	return s.addEntries(ctx, calls)
+	indexes, outcome, err := s.addEntries(ctx, calls)
+	return indexes, outcome == putStored, err
 }
 
-// addEntries is AddRequests for any entries. It drops those that the slot has had for policy.SlotMemory.
-func (s *Slot) addEntries(ctx context.Context, calls []postedCall) (indexes []int, isStored bool, err error) {
+// putOutcome is what a sender knows of its PUT of a slot.
+type putOutcome int
+
+const (
+	// putUnknown means that the PUT may have been applied, and its entries removed since.
+	putUnknown putOutcome = iota
+	putStored
+	// putUnapplied means that no owner has received the entries, or ever will.
+	putUnapplied
+)
+
+// dropExpiredEntries removes the first entries, which have been in the slot for policy.SlotMemory.
+// In a grouped mailbox, the last of those stays for isPutUnapplied, without its payload.
+func (s *Slot) dropExpiredEntries(entries []postedCall, now uint64) []postedCall {
+	count := 0
+	for count < len(entries) && !s.service.isWithin(policy.SlotMemory, now, entries[count].postedAt) {
+		count++
+	}
+	if count > 0 && entries[count-1].queueTime != 0 {
+		count--
+		entries[count].request, entries[count].needsReply = "", false
+	}
+	return entries[count:]
+}
+
+// isPutUnapplied reports whether a PUT that has appended to previous was never applied, given current, a later state that lacks its entries.
+// Entries leave a slot in order of arrival, so that is certain while an earlier one remains. Version 0.5 has
+// another order, but cannot decode a slot in which an entry has a queueTime, and so replaces all its entries.
+func isPutUnapplied(previous, current []postedCall) bool {
+	if len(previous) == 0 {
+		return false
+	}
+	last := previous[len(previous)-1]
+	return last.queueTime != 0 && slices.ContainsFunc(current, last.isSamePosting)
+}
+
+// addEntries is AddRequests for any entries.
+func (s *Slot) addEntries(ctx context.Context, calls []postedCall) (indexes []int, outcome putOutcome, err error) {
 	store := s.service.store
 	now, size := store.GetConvergentMicros(), 0
-	entries := slices.DeleteFunc(s.decodeEntries(s.stored.Body), func(c postedCall) bool { return !s.service.isWithin(policy.SlotMemory, now, c.postedAt) })
+	previous := s.dropExpiredEntries(s.decodeEntries(s.stored.Body), now)
+	entries := previous
 	for _, c := range entries {
 		size += len(c.request)
 	}
@@ -93,7 +131,7 @@ func (s *Slot) addEntries(ctx context.Context, calls []postedCall) (indexes []in
 		}
 	}
 	if len(indexes) == 0 {
-		return nil, false, nil
+		return nil, putUnapplied, nil
 	}
 	swap := storeio.Swap{Name: s.service.getSlotName(s.Address, s.Index), ExpectedETag: s.stored.ETag}
 	if s.isInbox {
@@ -102,12 +140,25 @@ func (s *Slot) addEntries(ctx context.Context, calls []postedCall) (indexes []in
 		swap.Body = encodeSlot(entries)
 	}
 	current, isOwn, err := store.SwapObject(ctx, swap)
-	if err != nil {
-		return indexes, false, err
+	if storeio.IsUnapplied(err) {
+		return indexes, putUnapplied, err
+	} else if err != nil {
+		return indexes, putUnknown, err
 	}
-	s.stored = current
-	// The PUT may have been applied, lost its reply, and been replaced since.
-	return indexes, isOwn || slices.Contains(decodeSlot(current.Body), entries[len(entries)-1]), nil
+	if s.stored = current; isOwn {
+		return indexes, putStored, nil
+	}
+	switch currentEntries := decodeSlot(current.Body); {
+	case slices.ContainsFunc(currentEntries, entries[len(entries)-1].isSamePosting): // The PUT has lost its reply, and been replaced since.
+		return indexes, putStored, nil
+	case isPutUnapplied(previous, currentEntries):
+		return indexes, putUnapplied, nil
+	}
+	return indexes, putUnknown, nil
+}
+
+func (c postedCall) isSamePosting(other postedCall) bool {
+	return c.id == other.id && c.postedAt == other.postedAt
 }
 
 func encodeRequest(request *head.Request) string {

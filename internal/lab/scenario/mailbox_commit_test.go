@@ -8,6 +8,7 @@ import (
 
 	"github.com/nuvola-fleet/ledger"
 	"github.com/nuvola-fleet/ledger/internal/base/config"
+	"github.com/nuvola-fleet/ledger/internal/delivery/peer"
 	"github.com/nuvola-fleet/ledger/internal/lab/scenario"
 	"github.com/nuvola-fleet/ledger/internal/policy"
 )
@@ -143,4 +144,35 @@ func TestCallersSearchOnceMailboxOfBusyHeadOpens(t *testing.T) {
 		f.caller.commitValues("a/other=1")
 		stopLoops()
 	}, withCombining, func(settings *config.Config) { settings.TargetDemand, settings.MergeDelay = 2000, 0 })
+}
+
+// The reply of the parent names the new head, whose mailbox has a view of it. The caller's directory lacks that head.
+func TestCommitFollowsSplitThroughMailboxesWithoutRead(t *testing.T) {
+	runCutScenario(t, func(f *cutFleet) {
+		separator := ""
+		for index := 0; separator == ""; index++ { // The caller must not own the new head.
+			candidate := fmt.Sprint("a/m", index)
+			if owner, _ := f.owner.getMesh().FindOwner(peer.HashHead(makeInternalKey(candidate))); owner == f.owner.getMesh().GetSelf() {
+				separator = candidate
+			} else if index > 1000 {
+				f.t.Fatal("no separator hashes to the owner")
+			}
+		}
+		paused := f.caller.pauseBeforeFlip(putValues("a/z=1"))
+		f.splitInOwner(f.owner, separator)
+		stopLoops := f.startClosedLoops([]*member{f.owner}, 2, incrementValues("a/y"))
+		for deadline := time.Now().Add(5 * time.Second); !f.owner.getResolver().Partitions.Writers.Outboxes.Mailboxes.IsServing(makeInternalKey(separator)); time.Sleep(scenario.RoundTrip) {
+			if time.Now().After(deadline) {
+				f.t.Fatal("the mailbox of the new head is still closed after 5 s")
+			}
+		}
+		time.Sleep(4 * scenario.RoundTrip)
+		callCount := f.caller.getCounter("owner:mailbox_call")
+		paused.resumeFlip().requireCommit()
+		requireEqual(f.t, "runCount", paused.runCount, 1)
+		requireEqual(f.t, "calls", f.caller.getCounter("owner:mailbox_call")-callCount, 2)
+		f.requireNoDownloadByCaller()
+		stopLoops()
+		f.requireHistory("a/z", "1")
+	})
 }

@@ -107,22 +107,36 @@ func (c *coordinator) reloadAssignment(ctx context.Context) error {
 func (c *coordinator) followFailovers(ctx context.Context) {
 	stored := NewStoredAssignment(c.store, c.names)
 	for loadedAt := time.Now(); background.SleepFor(ctx, policy.PlanInterval) == nil; {
-		if !c.IsIsolated() {
+		if !c.IsIsolated() || !c.self.ID.IsWorker() {
 			continue
 		}
-		ownsHead := slices.ContainsFunc(c.listUnits(c.self.ID), placement.Unit.IsHead)
-		if ownsHead || c.fitness.work.hasUnits.Load() && time.Since(loadedAt) >= c.getReportInterval() {
+		interval := c.getReportInterval()
+		if !c.fitness.work.hasUnits.Load() { // Only a coordinator that has not yet noticed the cut gives it any.
+			interval = max(interval, c.getIsolatedTime()/2)
+		}
+		if time.Since(loadedAt) >= interval || slices.ContainsFunc(c.listUnits(c.self.ID), placement.Unit.IsHead) {
 			loadedAt = time.Now()
 			c.reportFailure(ctx, c.followFailover(ctx, stored))
 		}
 	}
 }
 
-// followFailover is reloadAssignment for an isolated instance, which would otherwise race with the new owners of its heads. It ignores
-// a version that leaves this instance a unit. That is a planned move, whose destination may be isolated too and never learn of it.
+// followFailover is reloadAssignment for an isolated instance, which would otherwise race with the new owners of its heads. Both ends of
+// a move follow it if it leaves its source no unit. Any other is a planned move, whose source keeps serving with its warm caches.
 func (c *coordinator) followFailover(ctx context.Context, stored *StoredAssignment) error {
 	err := c.loadAssignment(ctx, stored)
-	if !slices.ContainsFunc(stored.Units, func(unit placement.Unit) bool { return unit.Member == c.self.ID }) {
+	if stored.Version <= c.getTable().Version {
+		return err
+	}
+	hasNoUnit := func(id MemberID) bool {
+		return !slices.ContainsFunc(stored.Units, func(unit placement.Unit) bool { return unit.Member == id })
+	}
+	shouldFollow := hasNoUnit(c.self.ID)
+	sources, destinations := c.getTable().ListMoves(stored.Assignment)
+	for index, unit := range destinations {
+		shouldFollow = shouldFollow || unit.Member == c.self.ID && unit.IsHead() && hasNoUnit(sources[index].Member)
+	}
+	if shouldFollow {
 		c.table.installAssignment(stored.Assignment)
 	}
 	return err

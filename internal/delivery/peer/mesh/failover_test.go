@@ -1,6 +1,7 @@
 package mesh
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -30,5 +31,32 @@ func TestIsolatedOwnerNoticesFailoverWithinPlanInterval(t *testing.T) {
 			return isOwn
 		})
 		f.waitUntil("the owner has given up its head", policy.PlanInterval+2*maxRoundTrip, func() bool { return !owner.isOwnerFor(owner, 0) })
+	})
+}
+
+// The coordinator has stored a move of the owner's only head, but the cut keeps that version from all members.
+func TestHeadHasOneIsolatedOwnerAfterUnpublishedMoveOfLastUnit(t *testing.T) {
+	runFleet(t, 0, func(t *testing.T, f *testFleet) {
+		members, owners := f.startBusyFleet(8, 1)
+		for _, member := range members {
+			member.node.SetCut(true, true)
+		}
+		f.waitUntil("all members are isolated", 10*time.Second, func() bool {
+			return !slices.ContainsFunc(members, func(member *testInstance) bool { return !member.IsIsolated() })
+		})
+		owner, others := f.separateMember(owners[0])
+		stored := NewStoredAssignment(owner.store, owner.names)
+		f.waitUntil("the move is stored", time.Second, func() bool {
+			next := *owner.getTable().Assignment
+			next.Version, next.Units = next.Version+2, []placement.Unit{{ID: 0, Head: 0, Member: others[0].GetSelf()}}
+			isOwn, _ := stored.ReplaceAssignment(t.Context(), &next)
+			return isOwn
+		})
+		time.Sleep(10 * time.Second)
+		for _, member := range members {
+			if isOwner := member.isOwnerFor(member, 0); isOwner != (member == others[0]) {
+				t.Errorf("member=%d: isOwner=%t, expected that only member %d owns the head", member.GetSelf(), isOwner, others[0].GetSelf())
+			}
+		}
 	})
 }

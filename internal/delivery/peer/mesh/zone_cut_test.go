@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/nuvola-fleet/ledger/internal/base/transport"
+	"github.com/nuvola-fleet/ledger/internal/clock"
 	"github.com/nuvola-fleet/ledger/internal/policy"
 	"github.com/nuvola-fleet/ledger/internal/storeio"
 )
@@ -70,4 +71,19 @@ func TestMemberThatNoticesOutageLateDoesNotRepeatClearedSuspicion(t *testing.T) 
 			t.Errorf("overdue=%v after EvictionDelay, expected more than 0", overdue)
 		}
 	})
+}
+
+func TestIsolatedMemberOfLargeFleetRarelyReplacesClockReferences(t *testing.T) {
+	for memberCount, expected := range map[int]time.Duration{policy.MaxSlotCount: policy.MinPingTimeout, policy.MaxSlotCount + 1: clock.UpdateInterval} {
+		runFleet(t, 0, func(t *testing.T, f *testFleet) {
+			follower, changeRoster := f.createFollower(memberCount - 1)
+			changeRoster(func(next *roster) { next.putMember(follower.self) })
+			follower.roster.refreshView(t.Context())
+			follower.table.isolation.period.Store(&isolatedPeriod{startsAt: time.Now()})
+			sampler := clockSampler{mesh: follower.Mesh, fleet: follower.store.GetFleetClock()}
+			if interval := sampler.updateEstimate(follower.view.Load()); interval != expected {
+				t.Errorf("memberCount=%d: interval=%v, expected %v", memberCount, interval, expected)
+			}
+		})
+	}
 }
