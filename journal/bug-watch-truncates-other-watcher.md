@@ -10,6 +10,7 @@
 | --- | --- |
 | Lock the file for each write and for the repair | Other programs, and version 0.5, take no lock |
 | Check the size again before the truncation | An append can still fall between the two |
-| **Append a space, and overwrite the partial line before it with spaces** | Chosen. The append waits for a write in progress, and no byte moves. JSON allows spaces before the next line |
+| Append a space, which waits for a write in progress, and overwrite a partial line before it with spaces | Built first. It loses nothing, but indents 3 of 100 lines of a healthy file, which `grep '^{'` then misses |
+| **Wait for such a write by touching the file, and overwrite the partial line with spaces if the size has not changed** | Chosen. No byte moves, and JSON allows spaces before the next line |
 
 **Test.** `TestRepairKeepsLinesThatAnotherProcessAppends` depends on a race. It failed in 1 of 5 runs without the fix, and in none of 100 with it. `TestWatchRepairsLastLineOfItsOutput` now expects the spaces.

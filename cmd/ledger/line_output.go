@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"io"
 	"os"
+
+	"golang.org/x/sys/unix"
 )
 
 // lineWriter is a bufio.Writer that divides no Write, each of which must be whole lines.
@@ -42,29 +44,22 @@ func repairLastLine(output io.Writer) (int, error) {
 		return 0, nil //nolint:nilerr // The output may be unreadable by design.
 	}
 	defer editor.Close()
-	if line, err := readPartialLine(editor, info.Size()); err != nil || len(line) == 0 {
-		return 0, err
-	}
-	// That may be another process's write in progress. An append waits for it, so whatever precedes the appended space is final.
-	if _, err := file.Seek(0, io.SeekEnd); err != nil {
-		return 0, err
-	}
-	if _, err := file.WriteString(" "); err != nil {
-		return 0, err
-	}
-	end, err := file.Seek(0, io.SeekCurrent)
-	if err != nil {
-		return 0, err
-	}
-	line, err := readPartialLine(editor, end-1)
+	line, err := readPartialLine(editor, info.Size())
 	if err != nil || len(line) == 0 {
 		return 0, err
 	}
-	if line[0] != '{' && line[0] != 0 || json.Valid(line) || len(line) == maxPartialLineSize {
-		_, err = editor.WriteAt([]byte("\n"), end-1)
+	// That may be another process's write in progress. It holds the inode's lock, for which a change of the file's times waits.
+	if err := unix.Utimes(editor.Name(), nil); err != nil {
 		return 0, err
 	}
-	return editor.WriteAt(bytes.Repeat([]byte(" "), len(line)), end-1-int64(len(line)))
+	if end, err := file.Seek(0, io.SeekEnd); err != nil || end != info.Size() {
+		return 0, err
+	}
+	if line[0] != '{' && line[0] != 0 || json.Valid(line) || len(line) == maxPartialLineSize {
+		_, err = file.WriteString("\n")
+		return 0, err
+	}
+	return editor.WriteAt(bytes.Repeat([]byte(" "), len(line)), info.Size()-int64(len(line)))
 }
 
 // readPartialLine returns up to maxPartialLineSize bytes between the last line end of file and the offset end, without leading spaces.

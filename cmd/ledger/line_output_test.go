@@ -31,11 +31,11 @@ func TestWatchRepairsLastLineOfItsOutput(t *testing.T) {
 	}
 	for content, expected := range map[string]string{
 		"{}\n":            "{}\n",
-		"{}\n{\"key\":\"": "{}\n" + strings.Repeat(" ", 9),
-		"{\"ke":           strings.Repeat(" ", 5),
+		"{}\n{\"key\":\"": "{}\n" + strings.Repeat(" ", 8),
+		"{\"ke":           strings.Repeat(" ", 4),
 		"{}\n  ":          "{}\n  ",
-		"{}\n  {":         "{}\n    ",
-		"{}\n\x00\x00":    "{}\n   ",
+		"{}\n  {":         "{}\n   ",
+		"{}\n\x00\x00":    "{}\n  ",
 		"{}\n{\"key\":1}": "{}\n{\"key\":1}\n",
 		"a note":          "a note\n",
 	} {
@@ -76,7 +76,7 @@ func TestRepairKeepsLinesThatAnotherProcessAppends(t *testing.T) {
 		}
 		writer.Wait()
 		content, err := os.ReadFile(path)
-		if err := errors.Join(err, output.Truncate(0)); err != nil || strings.TrimRight(string(content), " ") != line+"\n" {
+		if err := errors.Join(err, output.Truncate(0)); err != nil || string(content) != line+"\n" {
 			t.Fatalf("size=%d err=%v, expected one whole line of %d bytes", len(content), err, len(line)+1)
 		}
 	}
