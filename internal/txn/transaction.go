@@ -5,6 +5,7 @@ package txn
 import (
 	"context"
 	"fmt"
+	"math"
 	"slices"
 	"strings"
 	"time"
@@ -107,6 +108,9 @@ func (t *Transaction) AddWrite(write head.Write) {
 		t.RecordError(err)
 		return
 	}
+	if t.combineAdds(&write) {
+		return
+	}
 	t.size += getWriteSize(&write)
 	if write.Operation == head.OperationAppend {
 		write.Sequence = uint64(len(t.appends))
@@ -123,13 +127,36 @@ func (t *Transaction) AddWrite(write head.Write) {
 			}
 			earlier = nil
 		}
-		t.writes[write.Key] = append(earlier, write)
+		if t.writes[write.Key] = append(earlier, write); len(earlier) >= 2 {
+			t.size += repeatedWriteSize
+		}
 	}
 	if keyCount := len(t.writes) + len(t.appends) - len(t.auxiliaryKeys); keyCount > MaxKeyCount {
 		t.RecordError(fmt.Errorf("%w: the transaction writes more than %d keys", failure.ErrTooLarge, MaxKeyCount))
 	} else if t.size > MaxSize {
 		t.RecordError(fmt.Errorf("%w: the transaction writes more than %d bytes", failure.ErrTooLarge, MaxSize))
 	}
+}
+
+// repeatedWriteSize is what each write of a key after the second adds to its size. Every evaluation repeats those writes.
+const repeatedWriteSize = 128
+
+// combineAdds adds the delta of next to the last write of its key, and reports whether that was possible.
+// Adds of one sign without bounds overflow exactly if their sum does.
+func (t *Transaction) combineAdds(next *head.Write) bool {
+	isUnboundedAdd := func(write *head.Write) bool {
+		return write.Operation == head.OperationAdd && write.Value == "" && write.Minimum == math.MinInt64 && write.Maximum == math.MaxInt64
+	}
+	if !isUnboundedAdd(next) || len(t.writes[next.Key]) == 0 {
+		return false
+	}
+	last := &t.writes[next.Key][len(t.writes[next.Key])-1]
+	sum, isNegative := last.Delta+next.Delta, next.Delta < 0
+	if !isUnboundedAdd(last) || (last.Delta < 0) != isNegative || (sum < 0) != isNegative {
+		return false
+	}
+	last.Delta = sum
+	return true
 }
 
 // AddAuxiliaryWrite is AddWrite for a key that does not count toward MaxKeyCount.
