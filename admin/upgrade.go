@@ -3,8 +3,11 @@ package admin
 import (
 	"context"
 	"fmt"
+	"sync"
+	"time"
 
 	"github.com/nuvola-fleet/ledger"
+	"github.com/nuvola-fleet/ledger/internal/base/background"
 	"github.com/nuvola-fleet/ledger/internal/engine"
 	"github.com/nuvola-fleet/ledger/internal/format/codec"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
@@ -36,17 +39,49 @@ func GetFormatStatus(ctx context.Context, db *ledger.DB) (FormatStatus, error) {
 	return status, err
 }
 
+// A FinalizeOption configures [FinalizeUpgrade].
+type FinalizeOption func(*finalizeSettings)
+
+type finalizeSettings struct{ onProgress ProgressFunc }
+
+// WithFinalizeProgress reports the running step, and the count of partitions that it has finished.
+func WithFinalizeProgress(onProgress ProgressFunc) FinalizeOption {
+	return func(settings *finalizeSettings) { settings.onProgress = onProgress }
+}
+
 // FinalizeUpgrade converts the database to the storage format of this release, while its instances keep running. Instances
 // of earlier releases then fail with ledger.ErrNewerFormat, and none of their writes commits. It cannot be undone.
 //
 // It takes two PUTs per partition, and rewrites the tables with a dropped index. After an error, call it again. It does nothing if no upgrade is pending.
 // A standby follows the format of its primary, and gets ledger.ErrReadOnly.
-func FinalizeUpgrade(ctx context.Context, db *ledger.DB) error {
+func FinalizeUpgrade(ctx context.Context, db *ledger.DB, options ...FinalizeOption) error {
+	var settings finalizeSettings
+	for _, option := range options {
+		option(&settings)
+	}
 	e := engine.UnwrapHandle(db)
 	if dir := e.GetResolver().Partitions.Directory; dir.Standby != nil && dir.Format.GetVersion() < codec.FormatVersion {
 		return fmt.Errorf("a standby is upgraded by its replicator, once its primary is finalized: %w", directory.ErrStandby)
 	}
-	return e.RunUnboundedOperation(ctx, "finalize_upgrade", func(ctx context.Context) error { return migration.FinalizeUpgrade(ctx, e) })
+	position := new(migration.Position)
+	if settings.onProgress != nil {
+		var reporter sync.WaitGroup
+		defer reporter.Wait()
+		reportContext, cancel := context.WithCancel(ctx)
+		defer cancel()
+		reporter.Go(func() { reportPosition(reportContext, position, settings.onProgress) })
+	}
+	return e.RunUnboundedOperation(ctx, "finalize_upgrade", func(ctx context.Context) error { return migration.FinalizeUpgrade(ctx, e, position) })
+}
+
+// reportPosition calls onProgress at intervals until ctx ends, so that a step that counts nothing is reported too.
+func reportPosition(ctx context.Context, position *migration.Position, onProgress ProgressFunc) {
+	const interval = 250 * time.Millisecond
+	for background.SleepFor(ctx, interval) == nil {
+		if step := position.Step.Load(); step != nil {
+			onProgress(Progress{Unit: fmt.Sprintf("partitions done in the step %q", *step), Count: position.HeadCount.Load()})
+		}
+	}
 }
 
 // DeclareLegacyIdempotencyPrefix makes the idempotency records of version 0.1 replay, for

@@ -72,7 +72,9 @@ func confirmAndFinalize(command *cobra.Command, db *ledger.DB, status admin.Form
 		return fmt.Sprintf("Releases that read only format %d will stop working.\nIt cannot be undone.", status.DatabaseVersion), nil
 	})
 	if err == nil {
-		err = admin.FinalizeUpgrade(command.Context(), db)
+		progress := newProgressPrinter(command)
+		err = admin.FinalizeUpgrade(command.Context(), db, admin.WithFinalizeProgress(progress.printProgress))
+		progress.eraseProgress()
 	}
 	if err != nil {
 		return status, err

@@ -60,6 +60,9 @@ func (u *upgrade) visitAllHeads(ctx context.Context, visit func(ctx context.Cont
 			last, err = visit(ctx, view, part[0].Start)
 			return err
 		})
+		if err == nil {
+			u.position.HeadCount.Add(1)
+		}
 		return last, err
 	})
 }

@@ -8,6 +8,7 @@ package migration
 import (
 	"context"
 	"fmt"
+	"sync/atomic"
 
 	"github.com/nuvola-fleet/ledger/internal/catalog"
 	"github.com/nuvola-fleet/ledger/internal/engine"
@@ -50,13 +51,22 @@ type upgrade struct {
 	partitions *partition.Manager
 	format     *directory.Format
 	// target is the format that the running steps produce.
-	target int
+	target   int
+	position *Position
 }
 
-// FinalizeUpgrade runs the steps that the database of e still needs. It cannot be undone.
-func FinalizeUpgrade(ctx context.Context, e *engine.Engine) error {
+// Position is how far an upgrade has come. It is safe for concurrent use.
+type Position struct {
+	// Step describes the running step. It is nil before the first.
+	Step atomic.Pointer[string]
+	// HeadCount counts the heads that Step has finished.
+	HeadCount atomic.Int64
+}
+
+// FinalizeUpgrade runs the steps that the database of e still needs, and updates position. It cannot be undone.
+func FinalizeUpgrade(ctx context.Context, e *engine.Engine, position *Position) error {
 	partitions := e.GetResolver().Partitions
-	u := &upgrade{engine: e, partitions: partitions, format: partitions.Directory.Format}
+	u := &upgrade{engine: e, partitions: partitions, format: partitions.Directory.Format, position: position}
 	if err := u.runStep(ctx, u.format.ReloadMarker); err != nil {
 		return err
 	}
@@ -72,7 +82,7 @@ func FinalizeUpgrade(ctx context.Context, e *engine.Engine) error {
 // UpgradeStandby runs the steps up to those of last in the standby that e has opened. If that is promoted before StageComplete, FinalizeUpgrade runs the rest.
 func UpgradeStandby(ctx context.Context, e *engine.Engine, last directory.Upgrade) error {
 	partitions := e.GetResolver().Partitions
-	return (&upgrade{engine: e, partitions: partitions, format: partitions.Directory.Format}).runUpgrade(ctx, last)
+	return (&upgrade{engine: e, partitions: partitions, format: partitions.Directory.Format, position: new(Position)}).runUpgrade(ctx, last)
 }
 
 func (u *upgrade) runUpgrade(ctx context.Context, last directory.Upgrade) error {
@@ -83,6 +93,8 @@ func (u *upgrade) runUpgrade(ctx context.Context, last directory.Upgrade) error 
 		if next.version != everyFormat && (next.version <= u.format.GetVersion() || next.version > target) || progress.IsBefore(u.format.GetUpgrade()) || last.IsBefore(progress) {
 			continue
 		}
+		u.position.HeadCount.Store(0)
+		u.position.Step.Store(&next.description)
 		if err := u.advanceStage(ctx, progress); err != nil {
 			return err
 		}

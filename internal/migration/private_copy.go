@@ -45,7 +45,7 @@ func ReadUpgradedCopy(ctx context.Context, e *engine.Engine, read func(privateCo
 		cancel()
 		_ = privateCopy.Close(expired) // Its background work is discarded.
 	}()
-	if err = FinalizeUpgrade(ctx, privateCopy); err == nil { // It copies every head.
+	if err = FinalizeUpgrade(ctx, privateCopy, new(Position)); err == nil { // It copies every head.
 		if err = requireUnchanged(); err != nil {
 			return err
 		}

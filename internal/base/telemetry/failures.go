@@ -34,8 +34,17 @@ func (r *Recorder) ReportFailure(ctx context.Context, task string, err error, at
 		return
 	}
 	r.CountEvent(BackgroundFailed)
+	r.logFailure(ctx, "ledger: background task failed", task, err, attributes)
+}
+
+// ReportStoreFailure logs the error of a store request that is still being repeated. Its caller may not return for minutes.
+func (r *Recorder) ReportStoreFailure(ctx context.Context, err error) {
+	r.logFailure(ctx, "ledger: a store request keeps failing", "store request", err, nil)
+}
+
+func (r *Recorder) logFailure(ctx context.Context, message, task string, err error, attributes []slog.Attr) {
 	if count := r.failures.addFailure(task); count > 0 {
-		r.failures.logger.LogAttrs(ctx, slog.LevelWarn, "ledger: background task failed",
+		r.failures.logger.LogAttrs(ctx, slog.LevelWarn, message,
 			append([]slog.Attr{slog.String("task", task), slog.Int("count", count), slog.String("error", failure.FormatForLog(err))}, attributes...)...)
 	}
 }
