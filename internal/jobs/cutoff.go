@@ -57,7 +57,7 @@ func (b *Batch) CheckCutoff(ctx context.Context, changes []Change) ([]KeyState, 
 	if len(uncertain) == 0 {
 		return states, nil
 	}
-	deletedRanges, err := b.job.readDeletedRanges(b.Run)
+	isRangeDeleted, err := b.job.findRangeDeletedKeys(b.Run, keys)
 	if err != nil {
 		return nil, err
 	}
@@ -80,7 +80,7 @@ func (b *Batch) CheckCutoff(ctx context.Context, changes []Change) ([]KeyState, 
 	}
 	for _, index := range uncertain {
 		state := &states[index]
-		state.HasLaterCommit = state.Stored.IsTombstone() && deletedRanges.ContainsKey(keys[index]) && !txn.IsRecordKey(keys[index])
+		state.HasLaterCommit = state.Stored.IsTombstone() && isRangeDeleted[index] && !txn.IsRecordKey(keys[index])
 		for _, version := range versions[index] {
 			origin := log.getOrigin(&version)
 			state.HasOwnVersion, state.HasLaterCommit = state.HasOwnVersion || origin.isOwn(), state.HasLaterCommit || origin == originForeign

@@ -56,8 +56,14 @@ func (j *Job) mayHaveKeys(run *engine.Run, erased keyrange.Set) (bool, error) {
 	if err != nil || entries[0].IsTombstone() {
 		return true, err
 	}
-	deletedRanges, err := j.readDeletedRanges(run)
-	return slices.ContainsFunc(erased, func(keys keyrange.Range) bool {
+	hasKeys := slices.ContainsFunc(erased, func(keys keyrange.Range) bool {
 		return j.Scope.OverlapsRange(keys) && mayOverlapRange(tree.Filter(entries[0].Value), keys)
-	}) || slices.ContainsFunc(deletedRanges, func(keys keyrange.Range) bool { return erased.ContainsKey(keys.Start) || erased.ContainsKey(keys.End) }), err
+	})
+	if !hasKeys {
+		err = j.visitDeletedRanges(run, func(deleted keyrange.Range) bool {
+			hasKeys = erased.ContainsKey(deleted.Start) || erased.ContainsKey(deleted.End)
+			return !hasKeys
+		})
+	}
+	return hasKeys, err
 }

@@ -91,21 +91,44 @@ func (j *Job) visitHeldDeletions(run *engine.Run, scope keyrange.Set, visit func
 	return err
 }
 
-// readDeletedRanges returns the keys in the scope of j that range deletions have covered since its start. It is empty unless j is running.
-func (j *Job) readDeletedRanges(run *engine.Run) (keyrange.Set, error) {
-	if j.State != StateRunning {
-		return nil, nil
-	}
-	entries, err := run.Source.GetRange(run.Context, read.Scan{Keys: keyrange.ForPrefix(getRunningKey(j.ID, deletedRangeTag))})
-	ranges := make([]keyrange.Range, len(entries))
-	for index, entry := range entries {
-		decoder := codec.NewDecoder(entry.Value)
-		ranges[index] = decoder.GetRange()
-		if err := decoder.FinishDecoding(); err != nil {
-			return nil, fmt.Errorf("a deleted range of job %q: %w", j.ID, err)
+// deletedRangePageSize is the deleted ranges that a read holds at once. Their count has no bound.
+const deletedRangePageSize = 2048
+
+// visitDeletedRanges passes the ranges in the scope of j that the application has deleted since its
+// start to visit, in no order, until that returns false. There are none unless j is running.
+func (j *Job) visitDeletedRanges(run *engine.Run, visit func(keyrange.Range) bool) error {
+	rest := keyrange.ForPrefix(getRunningKey(j.ID, deletedRangeTag))
+	for hasMore := j.State == StateRunning; hasMore; {
+		entries, err := run.Source.GetRange(run.Context, read.Scan{Keys: rest, Limit: deletedRangePageSize})
+		if err != nil {
+			return err
+		}
+		for _, entry := range entries {
+			decoder := codec.NewDecoder(entry.Value)
+			deleted := decoder.GetRange()
+			if err := decoder.FinishDecoding(); err != nil {
+				return fmt.Errorf("a deleted range of job %q: %w", j.ID, err)
+			}
+			if !visit(deleted) {
+				return nil
+			}
+		}
+		if hasMore = len(entries) == deletedRangePageSize; hasMore {
+			rest = rest.GetRemainder(entries[len(entries)-1].Key, false)
 		}
 	}
-	return keyrange.NewSet(ranges...), err
+	return nil
+}
+
+// findRangeDeletedKeys reports, for each of keys, whether a deleted range of j contains it. keys ascend.
+func (j *Job) findRangeDeletedKeys(run *engine.Run, keys []string) ([]bool, error) {
+	isDeleted := make([]bool, len(keys))
+	return isDeleted, j.visitDeletedRanges(run, func(deleted keyrange.Range) bool {
+		for index, _ := slices.BinarySearch(keys, deleted.Start); index < len(keys) && deleted.ContainsKey(keys[index]); index++ {
+			isDeleted[index] = true
+		}
+		return true
+	})
 }
 
 // addDeletedRanges gives each range a key of its own, so that no two deletions conflict.

@@ -52,7 +52,7 @@ var parentMutations = []Mutation{
 		{"internal/jobs/removal/job_protection.go", `protection.Timestamp >= purge.MaxEndTimestamp`, `true`},
 	}},
 	{"restore-ignores-range-deletion", tenantTests, "TestRestoreKeepsRangeDeletionOfAbsentRecord", []Edit{
-		{"internal/jobs/cutoff.go", ` && deletedRanges.ContainsKey(`, ` && len(deletedRanges) < 0 && deletedRanges.ContainsKey(`},
+		{"internal/jobs/cutoff.go", ` && isRangeDeleted[index]`, ` && len(isRangeDeleted) < 0`},
 	}},
 	{"cancellation-takes-reversal-for-own-version", tenantTests, "TestCancellationInCopyWithoutHistoryKeepsInsertedRecords", []Edit{
 		{"internal/jobs/batch_log.go", `l.origins[transaction] = originTransparent`, `l.origins[transaction] = originInsertion`},
