@@ -6,6 +6,7 @@ import (
 	"context"
 	"maps"
 	"slices"
+	"sort"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -223,7 +224,9 @@ func (f *follower) loadNextValues(ctx context.Context, changes []tree.Entry) err
 func (f *follower) computeFrontier(batch, rest []tree.Entry) frontier {
 	timestamp := batch[len(batch)-1].Timestamp
 	var pendingKeys []string
-	for _, changes := range [][]tree.Entry{rest, f.buffered} {
+	// The changes that may span batches ascend from batch on, so only the first of them bounds a range of batch.
+	spanningCount := sort.Search(len(rest), func(index int) bool { return rest[index].Timestamp != timestamp || !f.maySpanBatches(&rest[index]) })
+	for _, changes := range [][]tree.Entry{rest[:min(spanningCount, 1)], rest[spanningCount:], f.buffered} {
 		for index := 0; index < len(changes) && changes[index].Timestamp == timestamp; index++ {
 			pendingKeys = append(pendingKeys, changes[index].Key)
 		}
