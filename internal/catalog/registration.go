@@ -18,6 +18,16 @@ func RegisterTable(ctx context.Context, e *engine.Engine, d *TableDeclaration) (
 	return registerTable(ctx, e, d, func(c *Catalog) bool { return c.Tables[d.Name] == nil })
 }
 
+// BindOrRegisterTable is BindTable that first registers d if c lacks it. Another call may have done so since c was loaded.
+func (c *Catalog) BindOrRegisterTable(ctx context.Context, e *engine.Engine, d *TableDeclaration) (_ *BoundTable, err error) {
+	if c.Tables[d.Name] == nil {
+		if c, err = RegisterTable(ctx, e, d); err != nil {
+			return nil, err
+		}
+	}
+	return c.BindTable(d)
+}
+
 // RegisterNewTable is RegisterTable that leaves d absent unless isNew accepts the catalog.
 func RegisterNewTable(ctx context.Context, e *engine.Engine, d *TableDeclaration, isNew func(*Catalog) bool) (*Catalog, error) {
 	if c, err := LoadCatalog(ctx, e); err != nil || !isNew(c) {

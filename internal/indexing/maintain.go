@@ -1,7 +1,6 @@
 package indexing
 
 import (
-	"errors"
 	"fmt"
 	"slices"
 
@@ -12,6 +11,7 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/format/recordvalue"
 	"github.com/nuvola-fleet/ledger/internal/format/tree"
+	"github.com/nuvola-fleet/ledger/internal/txn"
 	"github.com/nuvola-fleet/ledger/table/tabletype"
 )
 
@@ -77,13 +77,12 @@ func (s *RunState) bindTable(d *catalog.TableDeclaration) (*catalog.BoundTable, 
 	if position := slices.IndexFunc(s.tables, func(table *catalog.BoundTable) bool { return table.TableDeclaration == d }); position >= 0 {
 		return s.tables[position], nil
 	}
-	table, err := catalog.BindToCatalog(s.Context, s.Engine, d, func(c *catalog.Catalog) (*catalog.BoundTable, error) { return c.BindTable(d) })
-	if errors.Is(err, catalog.ErrSchemaMismatch) && s.needsRegistration(d) {
-		var c *catalog.Catalog
-		if c, err = catalog.RegisterTable(s.Context, s.Engine, d); err == nil {
-			table, err = c.BindTable(d)
+	table, err := catalog.BindToCatalog(s.Context, s.Engine, d, func(c *catalog.Catalog) (*catalog.BoundTable, error) {
+		if s.isApplicationWrite {
+			return c.BindOrRegisterTable(s.Context, s.Engine, d)
 		}
-	}
+		return c.BindTable(d)
+	})
 	if err != nil {
 		return nil, err
 	}
@@ -159,6 +158,9 @@ func (s *RunState) finishWrites() error {
 			final = append(change.bound.NewManifest(change.finalEntries), final...)
 		}
 		catalog.WriteManifest(s.Transaction, change.old, final)
+	}
+	if s.SubtotalCount = len(deltas); s.LimitsSubtotals && len(s.changes) > 1 && len(deltas) > txn.MaxKeyCount {
+		return fmt.Errorf("%w: the batch changes %d subtotals, the limit is %d", ledger.ErrTooLarge, len(deltas), txn.MaxKeyCount)
 	}
 	deltas.WriteDeltas(s.Transaction)
 	return s.recordNotations()

@@ -35,6 +35,10 @@ type RunState struct {
 	// addedEntries has the entries that the commit writes, by key.
 	addedEntries map[string]catalog.IndexEntry
 	CounterKeys  []CounterKey
+	// LimitsSubtotals refuses more than txn.MaxKeyCount subtotals of several records. It is for a batch that can be divided.
+	// SubtotalCount is set after the closure.
+	LimitsSubtotals bool
+	SubtotalCount   int
 	// deletedRanges has the ranges of records that the run has deleted without reading them.
 	deletedRanges []keyrange.Range
 

@@ -51,7 +51,12 @@ func CommitTransaction(ctx context.Context, e *engine.Engine, run func(*engine.R
 	}
 	partitions := e.GetResolver().Partitions
 	return commit, partitions.VisitHeads(ctx, keyrange.NewKeySet(keys...), func(ctx context.Context, view *partition.View, part keyrange.Set) (*partition.View, error) {
+		var checked *head.Contents // PlanFlush sorts a head that is megabytes here, so each revision is checked once.
 		return WaitForMaintenance(ctx, partitions, view, part[0].Start, func(view *partition.View) bool {
+			if view.Contents == checked {
+				return false
+			}
+			checked = view.Contents
 			return head.GetEntriesSize(view.Live)+head.GetEntriesSize(view.History) <= view.GetShape(partitions.Settings).MaxHeadSize/2 || view.Head.PlanFlush(partitions.Settings).IsEmpty()
 		})
 	})

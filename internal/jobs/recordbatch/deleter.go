@@ -15,10 +15,14 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/indexing"
 	"github.com/nuvola-fleet/ledger/internal/jobs"
 	"github.com/nuvola-fleet/ledger/internal/read"
+	"github.com/nuvola-fleet/ledger/internal/txn"
 )
 
 // A round runs up to roundWidth transactions at once, each with up to maxBatchSize records. See journal/range-deletion.md.
 const roundWidth, maxBatchSize = 4, 1024
+
+// targetSubtotalCount leaves room below the limit of indexing.RunState.LimitsSubtotals.
+const targetSubtotalCount = txn.MaxKeyCount * 3 / 4
 
 // Deleter deletes records of Table. It is not safe for concurrent use, but calls its functions concurrently.
 type Deleter struct {
@@ -113,9 +117,11 @@ func (d *Deleter) deleteBatch(ctx context.Context, keys []string) (nextSize int,
 
 // deletePart halves a transaction that is too large, or has a record that cannot be deleted.
 func (d *Deleter) deletePart(ctx context.Context, keys []string, budget *read.ValueBudget) (nextSize int, err error) {
+	var state *indexing.RunState
 	_, err = jobs.CommitTransaction(ctx, d.Engine, func(run *engine.Run) error {
 		run.Transaction.SetValueBudget(budget)
-		state := indexing.GetRunState(run)
+		state = indexing.GetRunState(run)
+		state.LimitsSubtotals = true
 		records, err := run.Transaction.GetEntries(run.Context, keys...)
 		if err != nil {
 			return err
@@ -132,6 +138,8 @@ func (d *Deleter) deletePart(ctx context.Context, keys []string, budget *read.Va
 		return nil
 	})
 	switch {
+	case err == nil:
+		return min(nextSize, len(keys)*targetSubtotalCount/max(state.SubtotalCount, 1)), nil
 	case !errors.Is(err, failure.ErrTooLarge) && !errors.Is(err, failure.ErrCorrupt) && !errors.Is(err, catalog.ErrChangedFunction) && !errors.Is(err, ErrUnreadableRecord):
 		return nextSize, err
 	case len(keys) > 1:

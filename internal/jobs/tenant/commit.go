@@ -29,6 +29,7 @@ func (w *ParentWriter) commitPart(ctx context.Context, groups []changeGroup, bud
 	var writeCount int64
 	_, err = w.job.RunBatch(ctx, func(batch *jobs.Batch) (err error) {
 		batch.Transaction.SetValueBudget(budget)
+		indexing.GetRunState(batch.Run).LimitsSubtotals = len(groups) > 1
 		writeCount, err = w.writeChanges(batch, changes)
 		return err
 	})
