@@ -11,6 +11,9 @@ It is the remainder of [the slow closure](bug-slow-closure.md), which an indepen
 **Failed attempt.** A lease of twice the closure's last duration, without the limit. Closures of 25 s and 45 s then committed. But the adder waited for 28 s beside the first, and failed after 30 s beside the second.
 A process that is paused for minutes in a closure, and then dies in its next run, would also block its keys for minutes. That moves the failure from one slow call to all writers of its keys, so it was discarded.
 
+**No lease fixes it for every duration.** The closure commits only if nobody writes its keys for a whole run. If a run is longer than the writers' timeout, either it or they must fail.
+Renewals during the closure could serve runs of up to about 27 s under the default timeout, and a dead process would still block for only 16 s. Writers with shorter timeouts would then fail for longer, so that was not built.
+
 **Test.** `TestClosureAboveLongestLeaseCommitsBesideWriter` is an expected failure.
 
 ## How it ended

@@ -1,6 +1,6 @@
 # Contended transactions with many keys starve, or time out below capacity
 
-**Open.** Four attempts at a fix failed. No answer is wrong, and no commit is lost.
+**Open.** Five attempts at a fix failed. No answer is wrong, and no commit is lost.
 
 **Found by** model-run sweeps of the `generated` workload. CI ran the seeds 1009 to 1011, and left out 1012 and 1013 because they fail: 3 of 4 and 1 of 4 runs when last measured.
 
@@ -51,6 +51,18 @@ first table's check at 2 to 4 s of its 5, and the second table's queue is too lo
 | That, and a call that has passed one check passes the next | 21 | 192 | 377 |
 
 The last row just reaches the limit of 5%, for a third of the other large commits.
+
+The fifth attempt measured the most that the shorter turn can gain: an attempt with locks simply omitted its read-only Prewrites, which is unsound. One run each, and nothing was kept:
+
+| Change | 1012 at 0.9/s: failures of 643 rewrites | 1013: commits of 206 calls on two tables |
+| --- | --- | --- |
+| None | 9 | 4 |
+| No read-only Prewrites | 4 | 3 |
+| No attempt without locks passes a younger lock | 22 | 4 |
+| Both | 2 | 3 |
+| Both, and a lock after one failure | 12 | 4 |
+
+Real read locks would so remove about half of the timeouts of 1012, and would not help 1013. Neither test would pass, so they were not built.
 
 ## Seed 1011 has no such fault
 

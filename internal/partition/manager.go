@@ -3,6 +3,8 @@
 package partition
 
 import (
+	"context"
+
 	"github.com/nuvola-fleet/ledger/internal/base/background"
 	"github.com/nuvola-fleet/ledger/internal/base/instance"
 	"github.com/nuvola-fleet/ledger/internal/delivery"
@@ -74,6 +76,7 @@ func NewManager(client *storeio.Client, dir *directory.Directory) *Manager {
 	cache.FollowMemoryLimit(m.Tasks.GetContext(), m.Settings.CacheSize, m.GetCacheSize, m.setCacheBudget)
 	m.replies = cache.NewReplies(m.heads)
 	m.turns = turn.NewTable(client.Settings.GetWallMicros, client.GetDelay)
+	context.AfterFunc(m.Tasks.GetContext(), m.turns.StopTimers)
 	m.Maintenance = maintenance.NewService(client, dir, m.heads, m.Objects, routeHost{m})
 	m.Writers = writer.NewTable(writer.Dependencies{
 		Store: client, Names: dir.Names, Router: routeHost{m}, Heads: m.heads, Nodes: m.Objects, Maintenance: m.Maintenance, Turns: m.turns,

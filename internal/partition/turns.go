@@ -87,6 +87,9 @@ func (t Turns) HasRangeTurns(ctx context.Context, start string) bool {
 	return view != nil && view.HasTurns || t.manager.turns.HasRecentConflict(start)
 }
 
+// HasLocalRivals reports whether a closure of this instance has recently waited for another one on key.
+func (t Turns) HasLocalRivals(key string) bool { return t.manager.turns.HasRecentWait(key) }
+
 // HasTurns reports whether closures are taking turns on key. view is the result of PreviewKey.
 func (t Turns) HasTurns(view *View, key string) bool {
 	return view.HasTurns || t.manager.turns.HasRecentConflict(key)

@@ -9,13 +9,17 @@ const (
 	MaxExclusiveDuration = Timeout(time.Second)
 	// MaxTurnWait bounds one request for a turn. It is below PeerCallTimeout. A repeated request keeps its priority.
 	MaxTurnWait = 2 * time.Second
-	// MaxTurnKeyCount is the count of reads up to which a transaction takes turns. A record with indexes has two keys.
-	MaxTurnKeyCount = 2 * MaxSmallCount
+	// MaxRequestedKeyCount bounds the keys of one turn, and so those that a transaction with turns rewrites. A record with indexes has two.
+	MaxRequestedKeyCount = 2 * MaxSmallCount
+	// MaxTurnKeyCount is the count of reads up to which a transaction takes turns.
+	MaxTurnKeyCount = LockingReadCount - 1
 	// A range has turns if a closure has read at most MaxTurnRangeCount entries of it, and writes at most MaxTurnRangeWriteCount.
 	// The first covers the stripes of a total.
 	MaxTurnRangeCount, MaxTurnRangeWriteCount = 2048, 64
 	// MaxPredictedCount and MaxPredictedSize bound the predicted versions of one range in a grant. The Commit has a chained read of each.
-	MaxPredictedCount, MaxPredictedSize = 256, 256 << 10
+	MaxPredictedCount, MaxPredictedSize = 256, 2 << 20
+	// MaxPendingValueSize bounds the bytes of the predicted values that one queue holds.
+	MaxPendingValueSize = 16 << 20
 	// TurnRecheckInterval is the time between the checks of a Commit that waits for those before it.
 	TurnRecheckInterval = Interval(5 * time.Millisecond)
 	// PrewriteDuration covers the wait for a PUT in flight and the PUT itself, in nearly all attempts. A read at an owner takes no longer.

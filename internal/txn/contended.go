@@ -34,7 +34,7 @@ func (d *dependencies) hasContendedWrite(p *part) bool {
 func (a *attempt) recordContendedKeys(blockers []conflict.Blocker, parts ...*part) (shouldReplan bool) {
 	isPrewriteContended := false
 	for _, p := range parts {
-		for _, write := range p.writes[:min(len(p.writes), policy.MaxTurnKeyCount)] {
+		for _, write := range p.writes[:min(len(p.writes), policy.MaxRequestedKeyCount)] {
 			writesKey := func(b conflict.Blocker) bool {
 				in := p.view.FindIntent(b.ID)
 				return a.resolver.MayBeRunning(b) && in != nil && (in.HasWriteIn(keyrange.ForKey(write.Key)) ||
@@ -51,10 +51,10 @@ func (a *attempt) recordContendedKeys(blockers []conflict.Blocker, parts ...*par
 	return isPrewriteContended && !c.hasReplanned && !c.isLocking && a.repair == nil && !a.owner.IsWide() && !a.turn.isGranted() && !a.hasContendedWrite(a.plan.commit)
 }
 
-// isRacingWithoutTurn reports whether t has too many reads for a turn, and rewrites a key that a closure has just rewritten.
+// isRacingWithoutTurn reports whether t is too large for a turn, and rewrites a key that a closure has just rewritten.
 // Through a combiner alone it would lose to each conflicting call that is retrying, because those send their own PUTs.
 func (d *dependencies) isRacingWithoutTurn(t *Transaction) bool {
-	return t.readCount > policy.MaxTurnKeyCount && slices.ContainsFunc(t.readEntries, func(entry tree.Entry) bool {
+	return !t.fitsTurn() && slices.ContainsFunc(t.readEntries, func(entry tree.Entry) bool {
 		return d.isRecentRewrite(&entry) && len(t.writes[entry.Key]) > 0
 	})
 }

@@ -149,7 +149,7 @@ func (c *call) passOrBackOff(ctx context.Context, blockers []conflict.Blocker) (
 // The call must have no intent. It returns those of keys on which closures are taking turns, unless they are too many
 // for a turn, and the last preview of the first key.
 func (c *call) waitForWriters(ctx context.Context, keys []string) (keysWithTurns []string, firstView *partition.View, err error) {
-	groups, mayTakeTurn := slices.Collect(slices.Chunk(keys, 1)), len(keys) <= policy.MaxTurnKeyCount
+	groups, mayTakeTurn := slices.Collect(slices.Chunk(keys, 1)), len(keys) <= policy.MaxRequestedKeyCount
 	if !mayTakeTurn { // That saves calls, but after a split it previews only the first piece.
 		if groups, err = c.partitions.Planner.GroupReadKeys(ctx, keys); err != nil {
 			return nil, nil, err

@@ -30,7 +30,7 @@ type rewrittenRange struct {
 func (t *Transaction) listRewrittenRanges() (ranges []rewrittenRange) {
 	for _, result := range t.rangeResults {
 		keys, writeCount := result.scan.Keys, 0
-		if t.isErasable || t.readCount > policy.MaxTurnKeyCount || len(result.entries) > policy.MaxTurnRangeCount || !isPredictableScan(result.scan) ||
+		if t.isErasable || !t.fitsTurn() || len(result.entries) > policy.MaxTurnRangeCount || !isPredictableScan(result.scan) ||
 			slices.ContainsFunc(ranges, func(other rewrittenRange) bool { return other.extent.Keys.OverlapsRange(keys) }) {
 			continue
 		}

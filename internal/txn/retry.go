@@ -93,10 +93,12 @@ func (c *call) planTurn(ctx context.Context, a *attempt, retry *retryError) bool
 	if c.partitions.Turns.ExpectsRace(a.turn.Grant) {
 		// A Commit that falls below the watermark has only lost again. Its lock would make more of them do so.
 		isLate := retry.cause == telemetry.RetryAborted && q.lossCount > 0
-		if !isLate && !c.hasLostRace(ctx, cmp.Or(retry.staleKey, key)) {
+		isRace := isLate || c.hasLostRace(ctx, cmp.Or(retry.staleKey, key))
+		// A lock stops the writers that do not race. It would also end the shared PUTs of this instance's other closures.
+		if !isRace && q.lossCount > 0 && !c.partitions.Turns.HasLocalRivals(key) {
 			return false
 		}
-		isFairLoss = q.lastRun.runDuration < policy.MaxRaceDuration && !c.hasVaryingPrewrites && a.statusView != nil && (isLate || a.statusView.Keys.ContainsKey(retry.staleKey))
+		isFairLoss = a.turn.hasPrediction() || isRace && q.lastRun.runDuration < policy.MaxRaceDuration && !c.hasVaryingPrewrites && a.statusView != nil && (isLate || a.statusView.Keys.ContainsKey(retry.staleKey))
 		a.recordLostRace(ctx)
 	}
 	if q.lossCount++; !isFairLoss {

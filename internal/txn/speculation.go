@@ -183,7 +183,7 @@ func (t *Transaction) isFailureUnconfirmed(readErr error) bool {
 // retryOutcome returns the retry of a run without a commit whose outcome cannot be confirmed.
 func (c *call) retryOutcome(t *Transaction) error {
 	q := &c.queue
-	mayAnchor := t.readCount <= policy.MaxTurnKeyCount && slices.ContainsFunc(t.readEntries, c.mayChangeSoon) && !c.isLocking
+	mayAnchor := t.fitsTurn() && slices.ContainsFunc(t.readEntries, c.mayChangeSoon) && !c.isLocking
 	q.needsAnchoredRun = t.isSpeculative || mayAnchor && t.knownReads == nil
 	return &retryError{cause: telemetry.RetryStaleRead}
 }

@@ -71,7 +71,7 @@ func getWinnerQueueTime(version *tree.Entry, wallMicros uint64) time.Duration {
 // A run that follows another of this instance shares the PUT of that, and so need not wait.
 func (c *call) deferToOlderCalls(ctx context.Context, t *Transaction) bool {
 	q := &c.queue
-	if !c.partitions.Turns.ExpectsRace(t.turn.Grant) || q.lossCount > 0 || t.hasIntents || t.turn.hasPrediction() || t.readCount > policy.MaxTurnKeyCount {
+	if !c.partitions.Turns.ExpectsRace(t.turn.Grant) || q.lossCount > 0 || t.hasIntents || t.turn.hasPrediction() || !t.fitsTurn() {
 		return false
 	}
 	versions := q.listReadVersions()

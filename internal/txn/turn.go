@@ -74,11 +74,22 @@ func (t *activeTurn) includesKey(key string) bool {
 	return t.isGranted() && (slices.Contains(t.request.RewrittenKeys, key) || slices.Contains(t.request.ReadKeys, key) || t.includesRange(keyrange.ForKey(key)))
 }
 
+// fitsTurn reports whether one request can name all that t may have rewritten, and another run can reuse its other reads.
+func (t *Transaction) fitsTurn() bool {
+	count := len(t.rangeResults)
+	for index := range t.readEntries {
+		if len(t.writes[t.readEntries[index].Key]) > 0 {
+			count++
+		}
+	}
+	return t.readCount <= policy.MaxRequestedKeyCount || t.readCount <= policy.MaxTurnKeyCount && count < policy.MaxRequestedKeyCount
+}
+
 // selectTurnKey returns the lowest contended key that the last run has rewritten, or "". A key that is only
 // read counts from the second failure on: a record that all transactions read must not put them all in one queue.
 func (c *call) selectTurnKey(ctx context.Context) string {
 	t, staleCounts := c.queue.lastRun, c.queue.staleCounts
-	if t == nil || c.isLocking || t.readCount > policy.MaxTurnKeyCount || t.runDuration >= time.Duration(policy.MaxExclusiveDuration) {
+	if t == nil || c.isLocking || !t.fitsTurn() || t.runDuration >= time.Duration(policy.MaxExclusiveDuration) {
 		return ""
 	}
 	var rewrittenKey, readKey string
@@ -109,7 +120,7 @@ func (q *queuePosition) listReadKeys() []string {
 
 // selectOverwrittenKey returns the lowest contended key that the last run has overwritten, if another is in a different head and so has to be an intent.
 func (c *call) selectOverwrittenKey(ctx context.Context) string {
-	if len(c.queue.lastRun.writes)+c.queue.lastRun.readCount > policy.MaxTurnKeyCount {
+	if len(c.queue.lastRun.writes)+c.queue.lastRun.readCount > policy.MaxRequestedKeyCount {
 		return ""
 	}
 	var keys []string
@@ -142,6 +153,9 @@ func (c *call) newTurnRequest(ctx context.Context, id tree.TransactionID) (turn.
 		}
 		request.NeedsTimestamps = request.NeedsTimestamps || slices.Contains(q.lastRun.keysWithTimestamps, key)
 	}
+	if spareCount := policy.MaxRequestedKeyCount - len(request.RewrittenKeys); len(request.ReadKeys) > spareCount {
+		request.ReadKeys = c.selectBusyKeys(request.ReadKeys, spareCount)
+	}
 	// Transactions that also conflict outside the turn's keys cannot overlap.
 	for key, count := range q.staleCounts {
 		isInRange := slices.ContainsFunc(q.lastRun.rangeResults, func(result rangeResult) bool { return result.scan.Keys.ContainsKey(key) })
@@ -160,6 +174,19 @@ func (c *call) newTurnRequest(ctx context.Context, id tree.TransactionID) (turn.
 	}
 	request.TurnTimeout = policy.GetTurnTimeout(duration+min(q.callDuration, c.store.GetRoundTrip()), q.lossCount)
 	return request, err
+}
+
+// selectBusyKeys returns up to count of keys, which the last run has read: queue.key, and those that others are probably writing.
+func (c *call) selectBusyKeys(keys []string, count int) (selected []string) {
+	if slices.Contains(keys, c.queue.key) {
+		selected = append(selected, c.queue.key)
+	}
+	for _, entry := range c.queue.lastRun.readEntries {
+		if len(selected) < count && entry.Key != c.queue.key && slices.Contains(keys, entry.Key) && c.mayChangeSoon(entry) {
+			selected = append(selected, entry.Key)
+		}
+	}
+	return selected
 }
 
 // acquireTurn waits for the turn of the next run, if that needs one. It returns the reads that the run need not repeat.

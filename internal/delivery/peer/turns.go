@@ -71,7 +71,7 @@ func (o *Owner) serveTurn(ctx context.Context, d *codec.Decoder, e *codec.Encode
 		RewrittenKeys: codec.GetList(d, (*codec.Decoder).GetString), ReadKeys: codec.GetList(d, (*codec.Decoder).GetString),
 		HasLost: d.GetBool(), NeedsTimestamps: d.GetBool(), OutlastsCommit: d.GetBool(),
 	}
-	if keyCount := len(request.RewrittenKeys) + len(request.ReadKeys); keyCount == 0 || keyCount > policy.MaxTurnKeyCount {
+	if keyCount := len(request.RewrittenKeys) + len(request.ReadKeys); keyCount == 0 || keyCount > policy.MaxRequestedKeyCount {
 		d.RecordError("the count of a turn's keys is out of range")
 	}
 	defer o.turnWaiterCount.Add(-1)

@@ -9,6 +9,7 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/delivery"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
+	"github.com/nuvola-fleet/ledger/internal/policy"
 )
 
 // member is a transaction in the queues of its keys. One whose Commit came without a turn has only Request.Transaction.
@@ -96,6 +97,20 @@ func (q *keyQueue) findLastMember(end *member, isWriter bool) (last *member) {
 func (q *keyQueue) findFailedAnnouncer() *member {
 	for _, m := range q.members {
 		if m.hasEnded() && !m.announcedAt.IsZero() && !m.isCommitOver() && !background.IsClosed(m.getNextEvent()) {
+			return m
+		}
+	}
+	return nil
+}
+
+// findMemberBeyondSize returns the last member whose values, with those of the later ones, exceed policy.MaxPendingValueSize, or nil.
+func (q *keyQueue) findMemberBeyondSize() *member {
+	size := 0
+	for _, m := range slices.Backward(q.members) {
+		for index := range m.versions {
+			size += len(m.versions[index].Value)
+		}
+		if size > policy.MaxPendingValueSize && !m.hasEnded() {
 			return m
 		}
 	}

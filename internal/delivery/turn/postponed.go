@@ -10,11 +10,11 @@ import (
 )
 
 // The result of an add or a merge is not predicted, because its Commit may fail. The closure after one therefore waits for a PUT.
-// While closures are waiting for a key, an owner postpones such Commits, and then admits them together. They so cost the closures one wait, and not one each.
+// While closures are waiting for a key, the table postpones such Commits, and then admits them together. They so cost the closures one wait, and not one each.
 
 // shouldPostponeLocked reports whether p adds to or merges into a key that has waiters, without having read that key.
 func (t *Table) shouldPostponeLocked(p *delivery.Pending) bool {
-	return p.IsForwarded && slices.ContainsFunc(p.Request.Writes, func(write head.Write) bool {
+	return slices.ContainsFunc(p.Request.Writes, func(write head.Write) bool {
 		return (write.Operation == head.OperationAdd || write.Operation == head.OperationMerge) &&
 			slices.ContainsFunc(t.listQueuesLocked(write.Key), func(q *keyQueue) bool { return len(q.waiters) > 0 }) &&
 			!slices.ContainsFunc(p.Request.Reads, func(read head.Read) bool { return read.Keys.ContainsKey(write.Key) })

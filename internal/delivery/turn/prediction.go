@@ -192,6 +192,9 @@ func (t *Table) predictVersions(m *member) (versions []Version, awaited chan str
 		if unpredictable := q.findUnpredictableWriter(writers); unpredictable != nil {
 			return nil, unpredictable.getNextEvent()
 		}
+		if excess := q.findMemberBeyondSize(); excess != nil {
+			return nil, excess.getNextEvent()
+		}
 		if m.NeedsTimestamps {
 			q.pinTimestamps(source)
 		}

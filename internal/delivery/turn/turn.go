@@ -90,6 +90,7 @@ type Table struct {
 	rangeQueues  []*keyQueue
 	members      map[tree.TransactionID]*member
 	lastSequence uint64
+	isClosed     bool
 	// clockBounds has, by start key, the highest clock that a head can have after its PUT in flight.
 	clockBounds map[string]uint64
 }
@@ -104,10 +105,14 @@ type keyQueue struct {
 	// members have had their turn and have no outcome yet. They are in the order of their Commits.
 	members     []*member
 	contendedAt time.Time
+	// waitedAt is when a closure last found another one ahead of it.
+	waitedAt time.Time
 	// maxDelay is the longest recent time from an announcement to its Commit, which arrived at delayedAt.
 	maxDelay  time.Duration
 	delayedAt time.Time
 	streak    streak
+	// removal checks whether the queue is idle.
+	removal *time.Timer
 }
 
 // NewTable returns an empty Table.
@@ -214,6 +219,9 @@ func (t *Table) addWaiter(request Request) *member {
 		if m.writesIn(q) && (request.HasLost || q.hasWriter()) {
 			q.contendedAt = time.Now()
 		}
+		if q.running != nil || slices.ContainsFunc(q.members, func(other *member) bool { return other.hasHadTurn() && !other.hasEnded() }) {
+			q.waitedAt = time.Now()
+		}
 		index, _ := slices.BinarySearchFunc(q.waiters, m, compareMembers)
 		q.waiters = slices.Insert(q.waiters, index, m)
 	}
@@ -236,7 +244,10 @@ func (t *Table) openQueueLocked(key string) *keyQueue {
 }
 
 func (t *Table) scheduleRemoval(q *keyQueue) {
-	time.AfterFunc(t.getDelay(policy.ContentionMemory), func() {
+	if t.isClosed {
+		return
+	}
+	q.removal = time.AfterFunc(t.getDelay(policy.ContentionMemory), func() {
 		t.mutex.Lock()
 		defer t.mutex.Unlock()
 		t.removeEndedMembersLocked(q)
@@ -291,7 +302,26 @@ func (t *Table) passTurnLocked(m *member) {
 }
 
 func (t *Table) setTimeoutLocked(m *member, timeout time.Duration) {
-	m.timer = time.AfterFunc(timeout, func() { t.withdrawMember(m) })
+	if !t.isClosed {
+		m.timer = time.AfterFunc(timeout, func() { t.withdrawMember(m) })
+	}
+}
+
+// StopTimers follows the end of all calls of the instance. The table starts no timer afterwards.
+func (t *Table) StopTimers() {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for _, q := range t.queues {
+		if q.removal != nil {
+			q.removal.Stop()
+		}
+	}
+	for _, m := range t.members {
+		if m.timer != nil {
+			m.timer.Stop()
+		}
+	}
+	t.isClosed = true
 }
 
 // withdrawMember ends the wait or the turn of m. Unless its Commit has arrived, no other Commit waits for it any more.
@@ -335,6 +365,14 @@ func (t *Table) HasRecentConflict(key string) bool {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	return t.queues[key] != nil && t.isContendedLocked(t.queues[key])
+}
+
+// HasRecentWait reports whether a closure has recently followed another one on key.
+func (t *Table) HasRecentWait(key string) bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	q := t.queues[key]
+	return q != nil && (len(q.waiters) > 0 || time.Since(q.waitedAt) < t.getDelay(policy.ContentionMemory))
 }
 
 func (t *Table) isContendedLocked(q *keyQueue) bool {

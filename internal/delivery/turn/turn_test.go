@@ -2,6 +2,8 @@ package turn
 
 import (
 	"slices"
+	"strconv"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -135,5 +137,34 @@ func TestLocalCommitWaitsBrieflyForRunningSuccessor(t *testing.T) {
 		requireDueCount("beside another request", 0, 2, first, delivery.NewPending(&head.Request{Kind: head.KindCommit}))
 		f.NoticeRequest(second, f.view)
 		requireDueCount("with the successor's Commit", 0, 2, first, second)
+	})
+}
+
+func TestStoppedTableRunsNoTimer(t *testing.T) {
+	runWithTable(t, func(f fixture) {
+		_, commit := f.announceValue("first")
+		f.StopTimers()
+		f.getDelay = func(policy.Delay) time.Duration {
+			t.Error("the removal of the queue has run after StopTimers")
+			return time.Hour
+		}
+		if time.Sleep(time.Minute); f.members[commit.Request.Owner.ID].hasFailed {
+			t.Error("the timeout of the announcement has run after StopTimers")
+		}
+	})
+}
+
+func TestTurnWaitsWhileQueueHoldsTooManyValueBytes(t *testing.T) {
+	runWithTable(t, func(f fixture) {
+		startedAt, padding := time.Now(), strings.Repeat("x", head.MaxPredictionSize)
+		for index := range policy.MaxPendingValueSize/len(padding) + 2 {
+			if time.Since(startedAt) > 0 {
+				t.Fatalf("turn %d has waited, expected no wait within MaxPendingValueSize", index-1)
+			}
+			f.announceValue((strconv.Itoa(index) + padding)[:len(padding)])
+		}
+		if time.Since(startedAt) == 0 {
+			t.Error("the last turn has not waited for the first Commit")
+		}
 	})
 }

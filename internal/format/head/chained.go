@@ -11,7 +11,7 @@ import (
 
 // A chained read names a predicted value above MaxSmallPredictionSize by its digest, which its reference has too.
 // The next closure can therefore read a value of up to MaxPredictionSize before it is uploaded. That needs format 3.
-const MaxSmallPredictionSize, MaxPredictionSize = 4 << 10, 64 << 10
+const MaxSmallPredictionSize, MaxPredictionSize = 4 << 10, 1 << 20
 
 // NewChainedRead returns a read that is valid while version is the newest one of its key.
 //

@@ -20,8 +20,8 @@ func TestContendedRewriteDoesNotWaitForCombiner(t *testing.T) {
 		expectsBypass       bool
 	}{
 		"first Commit that could take a turn": {1, 0, 0, true},
-		"first Commit with many reads":        {policy.MaxTurnKeyCount + 1, 0, 0, false},
-		"advisory locks":                      {policy.MaxTurnKeyCount + 1, 2, 1, false},
+		"first Commit with many reads":        {policy.MaxRequestedKeyCount + 1, 0, 0, false},
+		"advisory locks":                      {policy.MaxRequestedKeyCount + 1, 2, 1, false},
 	} {
 		t.Run(name, func(t *testing.T) {
 			runScenario(t, nil, func(c *cluster) {

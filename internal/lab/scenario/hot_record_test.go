@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/nuvola-fleet/ledger"
+	"github.com/nuvola-fleet/ledger/internal/lab/scenario"
 )
 
 // Each closure reads a value that its predecessor is still uploading.
@@ -34,4 +35,60 @@ func TestContendedClosuresLoseNoUpdateOfLargeValue(t *testing.T) {
 		requireEqual(c.t, "err", err, nil)
 		requireEqual(c.t, "count", strings.TrimSpace(string(value)), strconv.Itoa(callCount))
 	}, withFixedLayout)
+}
+
+func TestContendedClosuresOfBothModesCommitVeryLargeValue(t *testing.T) {
+	const callCount, valueSize = 300, 70_000
+	runClosuresInBothModes(t, callCount, func(c *cluster) { c.operator.commitValues("a=0") }, func(int) closure {
+		return func(tx *ledger.Tx) error {
+			value, err := readValue(tx, "a")
+			count, _ := strconv.Atoi(strings.TrimSpace(value))
+			tx.PutValue("a", fmt.Appendf(nil, "%*d", valueSize, count+1))
+			return err
+		}
+	}, func(c *cluster) {
+		value, err := c.operator.GetValue(c.t.Context(), "a")
+		requireEqual(c.t, "err", err, nil)
+		requireEqual(c.t, "count", strings.TrimSpace(string(value)), strconv.Itoa(callCount))
+	})
+}
+
+func TestContendedClosuresCommitWithManyOtherReads(t *testing.T) {
+	const callCount, readCount = 300, 40
+	runClosuresInBothModes(t, callCount, func(*cluster) {}, func(int) closure {
+		return func(tx *ledger.Tx) error {
+			for index := range readCount {
+				if _, err := readValue(tx, fmt.Sprint("a/", index)); err != nil {
+					return err
+				}
+			}
+			return rewriteCounters("a")(tx)
+		}
+	}, func(c *cluster) { c.requireCounter("a", callCount, 0) })
+}
+
+// A closure loses to three adds. With locks, it would end the shared PUTs of its instance, whose closures would then commit five times per second.
+func TestClosureThatLosesToAddsTakesLocksOnlyWithoutLocalRivals(t *testing.T) {
+	for hasRival, expectedLockedCount := range map[bool]uint64{false: 1, true: 0} {
+		runScenario(t, nil, func(c *cluster) {
+			writer, runCount, expectedCount := c.openInstance(), 0, 1
+			var rival *call
+			writer.commitTransaction(joinClosures(rewriteCounters("a"), func(*ledger.Tx) error {
+				if runCount++; runCount == 2 && hasRival {
+					rival, expectedCount = writer.startTransaction(rewriteCounters("a")), expectedCount+1
+					time.Sleep(2 * scenario.RoundTrip)
+				}
+				if runCount <= 3 && writer.getCounter("attempts:locked") == 0 {
+					c.operator.commitTransaction(incrementValues("a"))
+					expectedCount++
+				}
+				return nil
+			}))
+			if hasRival {
+				rival.requireCommit()
+			}
+			requireEqual(c.t, "attempts:locked", writer.getCounter("attempts:locked"), expectedLockedCount)
+			c.requireCounter("a", expectedCount, 0)
+		})
+	}
 }

@@ -26,6 +26,7 @@ func runClosuresInBothModes(t *testing.T, callCount int, prepare func(c *cluster
 					}
 				}
 				var calls sync.WaitGroup
+				startedAt := time.Now()
 				for index := range callCount {
 					calls.Go(func() {
 						if _, err := instances[index%len(instances)].RunTransaction(c.t.Context(), newClosure(index)); err != nil && !errors.Is(err, ledger.ErrKeyExists) {
@@ -34,6 +35,7 @@ func runClosuresInBothModes(t *testing.T, callCount int, prepare func(c *cluster
 					})
 				}
 				calls.Wait()
+				c.t.Logf("duration=%v", time.Since(startedAt))
 				check(c)
 			}, withFixedLayout)
 		})
