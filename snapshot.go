@@ -39,7 +39,8 @@ func (db *DB) OpenSnapshotAt(ctx context.Context, timestamp Timestamp) (*Snapsho
 }
 
 // GetTimestamp returns the present in timestamp order: acknowledged commits are at or below it, and commits that begin
-// later are above it. That holds in this instance, and across instances whose clocks agree. It sends no request.
+// later are above it. That holds in this instance, and across instances whose clocks agree. It waits for no request.
+// An instance that has replaced its clock by the store's waits up to 2 s, as its commits do.
 // In peer mode, it waits until a new instance has measured the other members' clocks. In an outage that wait
 // ends after the operation timeout, and the result holds if this instance's clock is within half of that timeout of theirs.
 func (db *DB) GetTimestamp() Timestamp { return Timestamp(db.getEngine().GetRunner().GetTimestamp()) }

@@ -23,6 +23,17 @@ It would also miss what an older instance writes afterwards.
 **Rejected without a trial.** A hash of the machine code changes with the compiler, and misses the functions that it calls. Results for made-up records would run the
 application's function on values that it has never had, and existing indexes have none stored.
 
+**Tried.** Each insert also looked up other spellings of its value, and compared the function with the records that it found. The index had 50,000 addresses, five of them in another spelling and outside the sample.
+The new function folded case, trimmed spaces and removed a `+` suffix. Times are means of 50 inserts in one run, in virtual time under the standard profile.
+
+| Lookup | Duplicates refused | Insert |
+| --- | --- | --- |
+| None | 0 of 5 | 137 ms |
+| The value in capitals, and with a capital first letter | 0 of 5 | 180 ms |
+| Every ASCII case of the value, by a walk of the index | 2 of 5 | 188 ms |
+
+It would pass the expected failure, and leave the bug: only the function knows which values it unites. It was not kept.
+
 **Tests.** `TestChangedFunctionAddsNoUniqueValue` and `TestChangedFunctionIsDetectedByRecordWithoutEntry`. `TestChangedFunctionIsDetectedByAnyRecord` is an expected failure. For a while it was replaced by a test of `VerifyIndexes` alone.
 
 **Cost.** Once for each instance and unique index, a write takes three more range reads and reads up to 48 records. A table that already has a record of

@@ -13,6 +13,7 @@ It is inferred for a full export or backup without history by version 0.4, and a
 
 **Still open.** Version 0.5 has not stored when it finalized. There, the same bytes at the same timestamp can be a value of version 0.4 or an envelope, so no reader can be right in both cases.
 The same holds for a backup or export by version 0.4 that has history or is an increment, and for one that version 0.5 has taken before format 3: their first lines equal those of a finalized database.
+A refusal is no way out either. Version 0.5 does not record that a table has schema versions, so it would hit every record with a version that 0.5 has written, to protect a value that starts with `{"$ledger_schema":`.
 The timestamp is also missing after the upgrade of a read-only database, and it does not cover a value to which an earlier version's import or cancellation has given a new timestamp.
 
 **Test.** `TestValueFromBeforeFormat3IsNoEnvelope`, `TestValueInBackupFromBeforeFormat3IsNoEnvelope` and `TestValueInExportFromBeforeFormat3IsNoEnvelope`. `TestValueFromBeforeFinalizationByVersion05IsNoEnvelope`, `TestValueInIncrementByVersion04IsNoEnvelope` and `TestValueInExportWithHistoryByVersion04IsNoEnvelope` are expected to fail.

@@ -37,6 +37,19 @@ func (c *Clock) PrepareCommitClock(ctx context.Context, names Names, readHeads f
 	if err := c.storeClockLags(ctx, names, c.readClocks()); err != nil {
 		return err
 	}
+	return c.waitForUncertainty(ctx, names, first)
+}
+
+// WaitForPresent returns once the instance's time is at or above every commit that was acknowledged before the call. It waits only on the store's time.
+func (c *Clock) WaitForPresent(ctx context.Context, names Names) error {
+	if first := c.readClocks(); first.source == sourceStore {
+		return c.waitForUncertainty(ctx, names, first)
+	}
+	return nil
+}
+
+// waitForUncertainty lets an instance that uses the store's time pass the upper bound of first.
+func (c *Clock) waitForUncertainty(ctx context.Context, names Names, first clockReading) error {
 	if c.readClocks().source != sourceStore {
 		return nil
 	}

@@ -10,6 +10,9 @@ func (r *Runner) GetTimestamp() uint64 {
 	// An unmeasured clock is read for the middle of the wait. That instant is within the call
 	// by the other members' clocks too, unless they differ from this one by half of the wait.
 	halfWait := r.waitForClockSelection() / 2
+	if halfWait == 0 {
+		_ = r.store.WaitForPresent(context.Background(), r.partitions.Directory.Names) // Only its context can fail it.
+	}
 	// Another instance with the same wall time may still begin a commit at it.
 	timestamp := r.Settings.GetWallMicros() - 1
 	timestamp -= min(uint64(halfWait.Microseconds()), timestamp)

@@ -2,6 +2,7 @@ package scenario_test
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"strings"
@@ -11,6 +12,7 @@ import (
 
 	"github.com/nuvola-fleet/ledger"
 	"github.com/nuvola-fleet/ledger/internal/base/config"
+	"github.com/nuvola-fleet/ledger/internal/lab/knownbug"
 	"github.com/nuvola-fleet/ledger/internal/lab/scenario"
 	"github.com/nuvola-fleet/ledger/objectstore"
 )
@@ -100,6 +102,34 @@ func TestTwoWallClocksOutvoteStoreClock(t *testing.T) {
 		second.requireRealTimestamp("b=1")
 		first.requireRealTimestamp("a=2")
 		first.requireNoClockRequests()
+	})
+}
+
+// The writer has narrowed its bounds of the store's time, and the reader has those of one reply.
+func TestGetTimestampKeepsOrderOnSlowStoreClock(t *testing.T) {
+	runScenario(t, threePartitions, func(c *cluster) {
+		const offset = -10 * time.Second
+		time.Sleep(time.Hour)
+		writer := c.openClockedInstance(1, clockOffsets{store: offset})
+		reader := c.openClockedInstance(1, clockOffsets{store: offset, uncertainty: time.Second})
+		earlier, timestamp := writer.commitValues("a=1").Timestamp, reader.GetTimestamp()
+		if later := writer.commitValues("b=1").Timestamp; timestamp < earlier || timestamp >= later {
+			c.t.Errorf("timestamp=%d, expected one in [%d, %d)", timestamp, earlier, later)
+		}
+	})
+}
+
+func TestReadAsOfRealTimeOnSlowStoreClock(t *testing.T) {
+	expectation := knownbug.ExpectFailure(t, "slow-store-clock-hides-commit")
+	runScenario(t, threePartitions, func(c *cluster) {
+		time.Sleep(time.Hour)
+		reader := c.openClockedInstance(1, clockOffsets{store: -10 * time.Minute})
+		reader.commitValues("a=1")
+		if _, err := reader.GetValue(c.t.Context(), "a", ledger.AsOf(ledger.Timestamp(time.Now().UnixMicro()))); errors.Is(err, ledger.ErrInvalidArgument) {
+			expectation.Errorf("err=%v, expected nil", err)
+		} else {
+			requireNoError(c.t, err)
+		}
 	})
 }
 
