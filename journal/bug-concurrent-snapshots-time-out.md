@@ -1,6 +1,6 @@
 # Concurrent snapshots time out
 
-**Status.** Fixed, except for many instances whose passes over the heads take different numbers of seconds, or whose clocks are far apart.
+**Status.** Fixed. [One fence for all readers](#one-fence-for-all-readers) has the present design.
 
 **Found by** an independent model-run test of reads, on real processes.
 
@@ -75,15 +75,37 @@ multiple of a power of two above the pass. Version 0.4 takes such a round for an
 | Groups of 4 s | 0 | 36, 43, 33. Rejected, because a pass of 500 ms would wait 4 s |
 | **Groups that grow with the pass** | 0 | 56, 108, 26 |
 
-## What remains
+## One fence for all readers
 
-Readers of different speeds have different groups, and each group raises its own fence in each head. In the last column above, they race for those PUTs with GETs that take seconds.
+Groups left 41 and 62 of 600 calls failing. Each group raised its own fence in each head, and the groups raced for those PUTs with GETs that take seconds.
+The mistake of all rules above was that one round did two jobs: it kept writers at the oracle, which a reader needs for seconds, and it marked an instant, which readers need often.
 
-A reader whose clock is far from the others' ends a shared round at once. With uncorrected offsets of up to an hour, 12 instances had 15 timeouts in 3,296 calls, against 27 in 2,895 before.
+A new round now takes the lowest version that is open. No writer can have declared that version, so a fence serves until the last round with it has ended.
+Groups, their waits and the fallback to own rounds are deleted. The format and the writers' part are unchanged, and version 0.5 takes the new rounds for those of other groups.
+
+- A reader that finds no round has its own, and ends it, as before. All others extend one shared round, which only expires.
+- One more round marks the selected timestamp. Its end is the instant, and closes no version that the shared round has.
+- A reader that must select again keeps its pass. If the first pass has already found the open version in all heads, it raises no fence.
+
+| Option | Verdict |
+| --- | --- |
+| Count the participants, so that the last one ends the shared round | Not built. That is two PUTs of the oracle per reader again, and a dead reader never leaves |
+| Always use the shared round | Not built. Writers would read the oracle for seconds after every lone backup |
+| Let only the ceiling end the shared round | Not built. It hardly rises in a database that is ahead of all clocks. So the reader that extends the round also starts a timer |
+
+| Loops beside writers, virtual time, two runs each | Failed snapshots, before and after | Slowest snapshot, s | Slowest commit, s |
+| --- | --- | --- | --- |
+| 200 instances with passes of 0.5 to 3.5 s | 41 and 62 of 600; 0 | 30; 15 | 0.7; 0.4 |
+| 300 instances with passes of 3 s | 0; 0 | 17.8; 17.1 | 0.3; 0.2 |
+| 60 instances, clocks up to 2 s off | 0; 0 | 10.0; 3.6 | 2.9; 3.0 |
+| 60 instances, clocks up to an hour off | 0; 0 | 22.0; 4.5 | 5.2; 1.2 |
+| 600 equal instances | 0; 0 | 3.3; 3.0 | 0.3; 0.2 |
+
+**Cost.** After overlapping snapshots, each commit reads the oracle for up to 5 s and four passes longer. Beside the loops the median commit took 150 ms in all runs, and before 100 ms in most.
 
 ## Tests
 
 `TestConcurrentSnapshotsOfFewInstancesSucceed` had 402 failures in 1,500 calls without batches. `TestBatchReturnsCeilingAfterEachEdit` and
 `TestCancelledCallerFailsNoOtherEdit` test the queue. `TestConcurrentSnapshotsOfManyInstancesSucceed` fails without shared rounds. Mutations cover
-`TestTimestampOfSharedRoundIsFinal`, `TestLateParticipantDoesNotUseNextSharedRound` and `TestSharedRoundsLeaveTimeBeforeDeadline`.
-`TestConcurrentSnapshotsOfManySlowInstancesSucceed` fails without groups. `TestRepeatedSnapshotsOfInstancesWithDifferentSpeedsSucceed` is expected to fail.
+`TestTimestampOfSharedRoundIsFinal` and `TestLateParticipantDoesNotUseNextSharedRound`.
+`TestRepeatedSnapshotsOfInstancesWithDifferentSpeedsSucceed` and `TestVersionStaysOpenForSlowSnapshotWhileOthersEnd` need the shared version, and `TestSharedRoundEndsAfterItsLifetimeAtAnyCeiling` the timer.

@@ -5,7 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"math/bits"
+	"math"
 	"slices"
 	"strings"
 	"sync"
@@ -25,13 +25,8 @@ const (
 	// A round of the oracle lasts for minRoundLifetime plus roundLifetimeFactor passes over its heads, and twice as long after each loss.
 	minRoundLifetime    = 10 * time.Second
 	roundLifetimeFactor = 8
-	maxOracleRoundCount = 6
-
-	// A round ends soon after its first participant has fenced its heads. The readers whose pass takes at least
-	// minSlowPassDuration therefore share one only with those that expect to finish at the same time.
-	minSlowPassDuration = 500 * time.Millisecond
-	// maxPassGrowth bounds the effect of one round on the estimate of a pass. One fence may have lost races for seconds.
-	maxPassGrowth = 2
+	maxLifetimeGrowth   = 32
+	maxOracleRoundCount = 12
 )
 
 // SelectPresent returns a timestamp of at least minTimestamp that stands for one instant during the call, at any clock offset. Each
@@ -55,21 +50,19 @@ func (r Reader) SelectPresent(ctx context.Context, keys keyrange.Set, minTimesta
 	if err := r.confirmLastCommit(ctx, keys, first, timestamp); !errors.Is(err, errChanged) {
 		return timestamp, err
 	}
-	for roundIndex, ownRoundCount := 0, 0; ownRoundCount < maxOracleRoundCount; roundIndex++ {
-		options := roundOptions{lifetime: (minRoundLifetime + roundLifetimeFactor*passDuration) << ownRoundCount, isRetry: roundIndex > 0}
-		if options.isShared = roundIndex < r.Partitions.Oracle.MaxSharedRoundCount; !options.isShared {
-			ownRoundCount++
-		} else if passDuration >= minSlowPassDuration {
-			options.group, options.groupEnd = r.selectRoundGroup(passDuration)
-		}
-		selected, err := r.runOracleRound(ctx, keys, timestamp, options, &passDuration)
+	rounds := oracleRounds{Reader: r, keys: keys, minTimestamp: timestamp, lifetime: minRoundLifetime + roundLifetimeFactor*passDuration, scan: first}
+	maxLifetime := maxLifetimeGrowth * rounds.lifetime
+	for roundIndex := range maxOracleRoundCount {
+		selected, err := rounds.runRound(ctx, roundIndex > 0)
 		if err == nil {
 			r.Partitions.RecordReachedTimestamp(selected)
 			return selected, r.Partitions.VisitCachedHeads(ctx, keys, func(ctx context.Context, view *partition.View, part keyrange.Set) (*partition.View, error) {
 				return r.Partitions.AdvanceClock(ctx, view, part[0].Start, selected)
 			})
 		}
-		if !errors.Is(err, oracle.ErrRoundLost) && !errors.Is(err, errChanged) {
+		if errors.Is(err, oracle.ErrRoundLost) {
+			rounds.lifetime = min(2*rounds.lifetime, maxLifetime)
+		} else if !errors.Is(err, errChanged) {
 			return 0, err
 		}
 	}
@@ -99,99 +92,68 @@ func (r Reader) confirmLastCommit(ctx context.Context, keys keyrange.Set, first 
 	return r.Partitions.VisitHeads(ctx, keys, visitHead)
 }
 
-type roundOptions struct {
-	lifetime          time.Duration
-	isShared, isRetry bool
-	// group names a shared round. Its participants have until groupEnd to fence their heads. Both are zero for fast readers.
-	group    uint64
-	groupEnd time.Time
+// oracleRounds is the reader's part in the protocol of package oracle.
+type oracleRounds struct {
+	Reader
+	keys         keyrange.Set
+	minTimestamp uint64
+	lifetime     time.Duration
+	// scan is the last pass over the heads, or nil. It serves each round whose version it has found in all of them.
+	scan *commitScan
 }
 
-// selectRoundGroup returns a wall time by which the reader will have fenced its heads, which takes a GET and a PUT
-// of each. It is a multiple of a power of two above passDuration, so that readers with similar passes agree on it.
-func (r Reader) selectRoundGroup(passDuration time.Duration) (group uint64, end time.Time) {
-	wallTime, passTime := r.Settings.GetWallMicros(), uint64(passDuration.Microseconds())
-	interval := uint64(1) << bits.Len64(passTime)
-	group = ((wallTime+2*passTime)/interval + 1) * interval
-	return group, time.Now().Add(time.Duration(group-wallTime) * time.Microsecond)
-}
-
-// runOracleRound is the reader's part in the protocol of package oracle. It raises passDuration toward half of the time that the fences take.
-func (r Reader) runOracleRound(ctx context.Context, keys keyrange.Set, minTimestamp uint64, options roundOptions, passDuration *time.Duration) (timestamp uint64, err error) {
-	var round oracle.Round
-	startedAt, startTimestamp := time.Now(), max(minTimestamp, r.Settings.GetWallMicros())
-	if options.isShared {
-		round, err = r.Partitions.Oracle.JoinRound(ctx, options.group, startTimestamp, options.lifetime)
-	} else {
-		round, err = r.Partitions.Oracle.BeginRound(ctx, startTimestamp, options.lifetime)
-	}
-	if err != nil {
-		r.abandonOracleRound(round)
-		return 0, err
-	}
-	fenced, err := r.scanCommits(ctx, keys, []head.Fence{head.NewOracleFence(round.Version)})
-	if err == nil {
-		err = r.reloadPending(ctx, fenced)
-	}
-	*passDuration = min(max(*passDuration, time.Since(startedAt)/2), maxPassGrowth*max(*passDuration, minSlowPassDuration))
-	if err == nil && options.group != 0 {
-		err = background.SleepFor(ctx, time.Until(options.groupEnd))
-	}
-	var proposed uint64
-	switch minTimestamp = max(minTimestamp, fenced.last.GetValue()); {
-	case options.isShared && (options.isRetry || options.group != 0 || len(fenced.pending) > 0):
-		proposed = r.getSharedRoundEnd()
-	case len(fenced.pending) > 0:
-		lead := min(uint64(r.Store.GetDelay(policy.RecentCommitAge).Microseconds()), partition.MaxClockLead/2)
-		minTimestamp = max(minTimestamp, r.Settings.GetWallMicros()+lead)
+func (r *oracleRounds) runRound(ctx context.Context, isRetry bool) (timestamp uint64, err error) {
+	round, err := r.Partitions.Oracle.BeginRound(ctx, max(r.minTimestamp, r.Settings.GetWallMicros()), r.lifetime)
+	if err == nil && (r.scan == nil || r.scan.minOracleVersion < round.Version) {
+		r.scan, err = r.scanCommits(ctx, r.keys, []head.Fence{head.NewOracleFence(round.Version)})
 	}
 	if err == nil {
-		timestamp, err = r.endOracleRound(ctx, round, minTimestamp, proposed)
+		err = r.updateScan(ctx)
+	}
+	if err == nil {
+		timestamp, err = r.endRound(ctx, round, isRetry)
 	}
 	if err != nil {
-		if !errors.Is(err, oracle.ErrRoundLost) {
-			r.abandonOracleRound(round)
+		if !round.IsShared() && !errors.Is(err, oracle.ErrRoundLost) {
+			// Writers then stop reading the oracle. After a failure the round expires.
+			r.Tasks.StartTask(policy.CleanupTimeout, func(ctx context.Context) { _ = r.Partitions.Oracle.EndRound(ctx, round) })
 		}
 		return 0, err
 	}
 	// An attempt whose intents precede the fence knows no ceiling, and may have flipped before the end of the round.
-	if err = r.reloadPending(ctx, fenced); err == nil && fenced.last.GetValue() > timestamp {
+	if err = r.updateScan(ctx); err == nil && r.scan.last.GetValue() > timestamp {
 		err = errChanged
 	}
 	return timestamp, err
 }
 
-// getSharedRoundEnd returns a timestamp that leaves time for pending attempts to commit, and for other participants to fence their heads.
-func (r Reader) getSharedRoundEnd() uint64 {
-	return r.Settings.GetWallMicros() + min(2*uint64(r.Store.GetDelay(policy.RecentCommitAge).Microseconds()), partition.MaxClockLead*3/4)
+// updateScan discards a scan whose pending attempts have an unknown outcome.
+func (r *oracleRounds) updateScan(ctx context.Context) (err error) {
+	if err = r.reloadPending(ctx, r.scan); err != nil {
+		r.scan = nil
+	}
+	return err
 }
 
-// abandonOracleRound ends round in the background, so that writers stop reading the oracle. A
-// shared round may have other participants, so it only gets a timestamp. The next higher ceiling ends it.
-func (r Reader) abandonOracleRound(round oracle.Round) {
-	r.Tasks.StartTask(policy.CleanupTimeout, func(ctx context.Context) {
-		// After a failure the round expires.
-		if round.IsShared() {
-			_, _ = r.Partitions.Oracle.ProposeTimestamp(ctx, round, 0, r.getSharedRoundEnd())
-		} else {
-			_ = r.Partitions.Oracle.EndRound(ctx, round)
-		}
-	})
-}
-
-// endOracleRound returns the timestamp of the snapshot. It stores no floor in the future, for which writers would wait.
-func (r Reader) endOracleRound(ctx context.Context, round oracle.Round, minTimestamp, proposed uint64) (uint64, error) {
+// endRound returns the timestamp of the snapshot. It stores no floor in the future, for which writers would wait.
+func (r *oracleRounds) endRound(ctx context.Context, round oracle.Round, isRetry bool) (uint64, error) {
+	minTimestamp := max(r.minTimestamp, r.scan.last.GetValue())
 	if err := r.Partitions.WaitForOracleFloor(ctx, minTimestamp); err != nil {
 		return 0, err
 	}
-	timestamp, err := r.Partitions.Oracle.ProposeTimestamp(ctx, round, minTimestamp, proposed)
+	var proposed uint64
+	if round.IsShared() || isRetry || len(r.scan.pending) > 0 {
+		// Pending attempts get time to commit, and concurrent snapshots share the two PUTs of one timestamp.
+		proposed = r.Settings.GetWallMicros() + min(uint64(r.Store.GetDelay(policy.RecentCommitAge).Microseconds()), partition.MaxClockLead/2)
+	}
+	selected, err := r.Partitions.Oracle.SelectTimestamp(ctx, round, minTimestamp, proposed)
 	if err != nil {
 		return 0, err
 	}
-	if err := r.Partitions.WaitForOracleFloor(ctx, timestamp); err != nil {
+	if err := r.Partitions.WaitForOracleFloor(ctx, selected.GetTimestamp()); err != nil {
 		return 0, err
 	}
-	return timestamp, r.Partitions.Oracle.EndRound(ctx, round)
+	return selected.GetTimestamp(), r.Partitions.Oracle.EndRound(ctx, selected)
 }
 
 // commitScan is what one pass has found in the heads of some keys.
@@ -201,14 +163,14 @@ type commitScan struct {
 
 	mutex sync.Mutex
 	// pending has the owners of the intents that are not known to be final.
-	pending   map[head.Attempt]bool
-	minClock  uint64
-	headCount int
+	pending                    map[head.Attempt]bool
+	minClock, minOracleVersion uint64
+	headCount                  int
 }
 
 // scanCommits reads each head of keys, after raising fences there.
 func (r Reader) scanCommits(ctx context.Context, keys keyrange.Set, fences []head.Fence) (*commitScan, error) {
-	scan := &commitScan{pending: map[head.Attempt]bool{}, minClock: head.MaxTimestamp}
+	scan := &commitScan{pending: map[head.Attempt]bool{}, minClock: head.MaxTimestamp, minOracleVersion: math.MaxUint64}
 	return scan, r.Partitions.VisitHeads(ctx, keys, func(ctx context.Context, view *partition.View, part keyrange.Set) (*partition.View, error) {
 		if len(fences) > 0 {
 			// The fence may win the race against an earlier snapshot's AdvanceClock. With this timestamp, it replaces that request.
@@ -232,6 +194,7 @@ func (s *commitScan) addSegment(segment partition.Segment, last uint64) {
 	defer s.mutex.Unlock()
 	s.last.RaiseValue(last)
 	s.minClock, s.headCount = min(s.minClock, segment.View.Clock), s.headCount+1
+	s.minOracleVersion = min(s.minOracleVersion, segment.View.GetOracleVersion())
 	for _, in := range selectIntents(segment.View, segment.Keys) {
 		attempt := in.Attempt
 		attempt.PrimaryKey = strings.Clone(attempt.PrimaryKey) // Not a part of a head's payload.

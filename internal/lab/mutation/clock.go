@@ -109,16 +109,16 @@ var clockMutations = []Mutation{
 		{"internal/txn/oracle.go", `if c.oracle.isBounded {`, `if true {`},
 	}},
 	{"shared-round-changes-its-timestamp", "internal/partition/oracle", "TestTimestampOfSharedRoundIsFinal", []Edit{
-		{"internal/partition/oracle/oracle.go", `; !isFinal {`, `; !isFinal || true {`},
+		{"internal/partition/oracle/rounds.go", `if s.findRound(selectedRoundID) < 0 ||`, `if true ||`},
 	}},
 	{"shared-round-is-found-at-any-version", "internal/partition/oracle", "TestLateParticipantDoesNotUseNextSharedRound", []Edit{
-		{"internal/partition/oracle/oracle.go", `round.Version == 0 ||`, `true ||`},
+		{"internal/partition/oracle/rounds.go", ` && s.rounds[0].Version <= version`, ``},
 	}},
-	{"slow-reader-shares-round-of-fast-readers", scenarios, "TestSharedRoundsLeaveTimeBeforeDeadline", []Edit{
-		{"internal/read/present.go", `JoinRound(ctx, options.group,`, `JoinRound(ctx, 0,`},
+	{"snapshot-reuses-unfenced-pass", scenarios, "TestCommitsDuringOracleRoundAreInSnapshot", []Edit{
+		{"internal/read/present.go", ` || r.scan.minOracleVersion < round.Version`, ``},
 	}},
-	{"abandoned-shared-round-stays-open", scenarios, "TestTimedOutSnapshotIsRetryableAndLeavesNoRound", []Edit{
-		{"internal/read/present.go", `_, _ = r.Partitions.Oracle.ProposeTimestamp(ctx, round, 0, r.getSharedRoundEnd())`, ``},
+	{"abandoned-round-stays-open", scenarios, "TestTimedOutSnapshotIsRetryableAndLeavesNoRound", []Edit{
+		{"internal/read/present.go", `_ = r.Partitions.Oracle.EndRound(ctx, round)`, ``},
 	}},
 	{"clock-search-skips-unlisted-head", scenarios, "TestReadAcceptsFutureTimestampOfCommitInUnlistedPartition", []Edit{
 		{"internal/partition/visit.go", `if covered.End == "" {`, `if true {`},

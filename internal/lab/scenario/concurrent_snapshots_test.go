@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"github.com/nuvola-fleet/ledger"
-	"github.com/nuvola-fleet/ledger/internal/lab/knownbug"
 	"github.com/nuvola-fleet/ledger/internal/lab/scenario"
 	"github.com/nuvola-fleet/ledger/internal/partition/oracle"
 )
@@ -86,14 +85,27 @@ func TestRepeatedSnapshotsOfInstancesWithDifferentSpeedsSucceed(t *testing.T) {
 		for index, reader := range readers {
 			reader.DelayReplies(c.matchHead(scenario.MethodGet, "c"), 500*time.Millisecond+time.Duration(index)*15*time.Millisecond)
 		}
-		bug, errs := knownbug.ExpectFailure(c.t, "concurrent-snapshots-time-out"), c.runSnapshotLoopsOf(readers, 1, 3)
-		for _, err := range errs {
-			requireEqual(c.t, "isRetryable", errors.Is(err, ledger.ErrRetryable), true)
-		}
-		if len(errs) > 0 {
-			bug.Errorf("%d calls failed, the first with: %v", len(errs), errs[0])
+		if errs := c.runSnapshotLoopsOf(readers, 1, 3); len(errs) > 0 {
+			c.t.Errorf("%d calls failed, the first with: %v", len(errs), errs[0])
 		}
 	})
+}
+
+func TestSnapshotsOfInstancesWithDifferentClocksSucceed(t *testing.T) {
+	for _, maxOffset := range []time.Duration{2 * time.Second, time.Hour} {
+		t.Run(maxOffset.String(), func(t *testing.T) {
+			runScenario(t, threePartitions, func(c *cluster) {
+				const halfCount = 30
+				var readers []*instance
+				for index := -halfCount; index < halfCount; index++ {
+					readers = append(readers, c.openSlowReader(withClockOffset(maxOffset*time.Duration(index)/halfCount)))
+				}
+				if errs := c.runSnapshotLoopsOf(readers, 1, 10); len(errs) > 0 {
+					c.t.Errorf("%d calls failed, the first with: %v", len(errs), errs[0])
+				}
+			})
+		})
+	}
 }
 
 func TestConcurrentSnapshotsOfManySlowInstancesSucceed(t *testing.T) {
@@ -131,7 +143,7 @@ func TestJoinedSnapshotHasAcknowledgedCommits(t *testing.T) {
 	}
 }
 
-// The other readers end each shared round before the slow one has fenced its heads.
+// The other readers end several snapshots before the slow one has fenced its heads.
 func TestFrequentSnapshotsStarveNoSlowReader(t *testing.T) {
 	runScenario(t, threePartitions, func(c *cluster) {
 		slow := c.openInstance(withCombining)
@@ -146,7 +158,7 @@ func TestFrequentSnapshotsStarveNoSlowReader(t *testing.T) {
 	})
 }
 
-// The timeout suffices for an own round, but not for lost shared rounds before it.
+// The timeout suffices for one round, but not for lost rounds before it.
 func TestSharedRoundsLeaveTimeBeforeDeadline(t *testing.T) {
 	runScenario(t, threePartitions, func(c *cluster) {
 		slow := c.openInstance(withCombining)
@@ -169,11 +181,14 @@ func TestSharedRoundsLeaveTimeBeforeDeadline(t *testing.T) {
 func TestTimedOutSnapshotIsRetryableAndLeavesNoRound(t *testing.T) {
 	for role, isWaiter := range map[string]bool{"leader": false, "waiter": true} {
 		const timeout = 8 * time.Second
-		for kind, maxSharedRoundCount := range map[string]int{"own round": 0, "shared round": 1} {
+		for kind, isShared := range map[string]bool{"own round": false, "shared round": true} {
 			t.Run(role+"/"+kind, func(t *testing.T) {
 				runScenario(t, threePartitions, func(c *cluster) {
 					reader := c.openSlowReader()
-					reader.getResolver().Partitions.Oracle.MaxSharedRoundCount = maxSharedRoundCount
+					if isShared {
+						_, err := c.operator.getResolver().Partitions.Oracle.BeginRound(c.t.Context(), uint64(time.Now().UnixMicro()), timeout)
+						requireNoError(c.t, err)
+					}
 					// A commit during the first advance of the clocks makes the call need a round.
 					c.operator.commitValues("c=1")
 					advance := reader.SuspendRequests(c.matchHead(scenario.MethodPut, "b"))
@@ -192,6 +207,9 @@ func TestTimedOutSnapshotIsRetryableAndLeavesNoRound(t *testing.T) {
 					<-put.GetMatched()
 					callers.Wait()
 					time.Sleep(3 * time.Second)
+					if isShared {
+						time.Sleep(4 * time.Second) // No participant ends it before half of its lifetime of 11 s.
+					}
 					c.requireNoOpenRound()
 				})
 			})

@@ -24,11 +24,12 @@ func TestOracleFenceAdvancesClock(t *testing.T) {
 	})
 }
 
-// One fence takes 9 s, and another reader ends the round meanwhile. The next round has the usual speed.
+// One fence takes 9 s, and the round expires meanwhile. The next round has the usual speed.
 func TestOneSlowFenceDoesNotDelayNextRound(t *testing.T) {
 	const fenceDuration, maxRetryDuration = 9 * time.Second, 6 * time.Second
 	runScenario(t, threePartitions, func(c *cluster) {
-		finishRound := c.startOracleRound(c.openInstance())
+		_, err := c.operator.getResolver().Partitions.Oracle.BeginRound(c.t.Context(), uint64(time.Now().UnixMicro()), time.Second)
+		requireNoError(c.t, err)
 		reader := c.openInstance()
 		c.operator.commitValues("c=3")
 		advance := reader.SuspendRequests(c.matchHead(scenario.MethodPut, "b"))
@@ -39,8 +40,8 @@ func TestOneSlowFenceDoesNotDelayNextRound(t *testing.T) {
 		c.operator.commitValues("c=4")
 		advance.ReleaseRequests()
 		<-fence.GetMatched()
-		finishRound()
 		time.Sleep(fenceDuration)
+		c.operator.commitValues("c=4") // Its ceiling ends the round.
 		fence.ReleaseRequests()
 		releasedAt := time.Now()
 		timestamp := <-timestamps

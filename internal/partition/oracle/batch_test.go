@@ -43,8 +43,8 @@ func TestBatchReturnsCeilingAfterEachEdit(t *testing.T) {
 		for index, round := range rounds {
 			callers.Go(func() {
 				expected := uint64(1000 * (index + 1))
-				if timestamp, err := o.SelectTimestamp(t.Context(), round, expected); err != nil || timestamp != expected {
-					t.Errorf("timestamp=%d err=%v, expected %d", timestamp, err, expected)
+				if selected, err := o.SelectTimestamp(t.Context(), round, expected, 0); err != nil || selected.GetTimestamp() != expected {
+					t.Errorf("timestamp=%d err=%v, expected %d", selected.GetTimestamp(), err, expected)
 				}
 			})
 			synctest.Wait()
@@ -104,7 +104,9 @@ func TestJoinedRoundIsAboveObservedFence(t *testing.T) {
 		callers.Go(func() { beginRoundAbove(o, 0) })
 		<-put.GetMatched()
 		put.StopMatching()
-		beginRoundAbove(NewOracle(o.object.Client, storeio.NewNames(storeio.DatabaseID{1})), 0)
+		if _, err := NewOracle(o.object.Client, storeio.NewNames(storeio.DatabaseID{1})).LoadBounds(t.Context(), 1, 1); err != nil {
+			t.Fatal(err)
+		}
 		o.ObserveVersion(fenceVersion)
 		callers.Go(func() { beginRoundAbove(o, fenceVersion) })
 		synctest.Wait()
