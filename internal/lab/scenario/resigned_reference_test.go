@@ -5,15 +5,13 @@ import (
 	"time"
 
 	"github.com/nuvola-fleet/ledger/internal/delivery/peer/memnet"
-	"github.com/nuvola-fleet/ledger/internal/lab/knownbug"
 	"github.com/nuvola-fleet/ledger/internal/lab/scenario"
 )
 
-// The member with the median clock stays resigned after repeated store faults. It answers pings, but the others select a time without it.
+// The member with the median clock stays resigned after repeated store faults. It answers pings, so it remains a reference.
 func TestCommitOfResignedReferenceWaitsForNoClock(t *testing.T) {
 	runScenario(t, threePartitions, func(c *cluster) {
 		const offset = 900 * time.Millisecond
-		bug := knownbug.ExpectFailure(c.t, "resigned-reference-delays-commits")
 		f := &clockedFleet{cluster: c, network: memnet.NewNetwork(1, memnet.Conditions{})}
 		median := f.addMachines(-offset, offset, 0)
 		measureCommit := func() time.Duration {
@@ -31,7 +29,7 @@ func TestCommitOfResignedReferenceWaitsForNoClock(t *testing.T) {
 		}
 		time.Sleep(30 * time.Second)
 		if latency := measureCommit(); latency >= offset {
-			bug.Errorf("a commit took %v, 30 s after the last fault, expected less than %v", latency, offset)
+			c.t.Errorf("a commit took %v, 30 s after the last fault, expected less than %v", latency, offset)
 		}
 		time.Sleep(2 * time.Minute)
 		requireEqual(c.t, "the commit after the resignation is fast", measureCommit() < offset, true)

@@ -41,7 +41,11 @@ func (s clockSampler) updateEstimate(current *view) time.Duration {
 	m := s.mesh
 	membership := clock.Membership{SelfID: uint64(m.self.ID), MemberCount: len(current.ids), HasOnlyCurrentMembers: m.HasFormat(codec.Format4)}
 	if current.hasJoined && m.isMember() {
-		membership.ReferenceIDs = selectClockReferences(current)
+		var resigned map[MemberID]bool
+		if membership.HasOnlyCurrentMembers { // Version 0.5 compatibility: it omits them, and all members need the same references.
+			resigned = m.table.findResignedMembers()
+		}
+		membership.ReferenceIDs = selectClockReferences(current, resigned)
 	} else if !m.hasFailedToJoin.Load() {
 		return clock.UpdateInterval / 4
 	}
@@ -73,14 +77,27 @@ func (t *peerTable) listSilentMembers(current *view) (ids []uint64) {
 	return ids
 }
 
+// findResignedMembers returns the members that are down for placement, but answer pings.
+func (t *peerTable) findResignedMembers() map[MemberID]bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	resigned := map[MemberID]bool{}
+	for id, p := range t.peers {
+		if p.flags&(flagResigned|flagLeaving) == flagResigned && p.unreachableAt.IsZero() {
+			resigned[id] = true
+		}
+	}
+	return resigned
+}
+
 // selectClockReferences returns the reachable members with the lowest IDs. It prefers
 // different hosts, which have different clocks, and then workers, which run for longer than clients.
-func selectClockReferences(current *view) (ids []uint64) {
+func selectClockReferences(current *view, resigned map[MemberID]bool) (ids []uint64) {
 	var hosts []string
 	for _, pass := range []struct{ needsNewHost, needsWorker bool }{{true, true}, {true, false}, {false, true}, {false, false}} {
 		for index := 0; index < len(current.members) && len(ids) < clock.ReferenceCount; index++ {
 			member := &current.members[index]
-			if current.getHealth(index) == placement.Down || pass.needsWorker && member.ID.IsClient() || slices.Contains(ids, uint64(member.ID)) {
+			if current.getHealth(index) == placement.Down && !resigned[member.ID] || pass.needsWorker && member.ID.IsClient() || slices.Contains(ids, uint64(member.ID)) {
 				continue
 			}
 			host, _, _ := net.SplitHostPort(member.Address) // All addresses without a port count as one host.
