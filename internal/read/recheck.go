@@ -44,26 +44,35 @@ func (c readChecker) checkReads(ctx context.Context, reads []head.Read, freshnes
 	})
 }
 
-// checkParts checks read in each head that owns a part of it, and passes the unchanged parts to visit.
+// checkParts checks read in each head that owns a part of it, and passes the unchanged parts to visit, possibly in parallel.
 func (c readChecker) checkParts(ctx context.Context, read head.Read, freshness partition.Freshness, visit func(*partition.View, keyrange.Range)) error {
-	for isDone := false; !isDone; {
-		view, err := c.reader.Partitions.LoadExtent(ctx, head.NewExtent(read.Keys), freshness)
-		if err != nil {
-			return err
-		}
-		err = c.reader.Partitions.ReadTrees(ctx, view, read.Keys.Start, func(view *partition.View) error {
-			err := c.checkRead(ctx, view, read)
-			if err == nil {
-				visit(view, read.Keys.IntersectRange(view.Keys))
-				isDone, read.Keys.Start = view.Keys.ContainsRange(read.Keys), view.Keys.End
-			}
-			return err
-		})
-		if err != nil {
-			return err
-		}
+	view, err := c.reader.Partitions.LoadExtent(ctx, head.NewExtent(read.Keys), freshness)
+	if err != nil {
+		return err
 	}
-	return nil
+	isDone := false
+	err = c.reader.Partitions.ReadTrees(ctx, view, read.Keys.Start, func(view *partition.View) error {
+		err := c.checkRead(ctx, view, read)
+		if err == nil {
+			visit(view, read.Keys.IntersectRange(view.Keys))
+			isDone, read.Keys.Start = view.Keys.ContainsRange(read.Keys), view.Keys.End
+		}
+		return err
+	})
+	if err != nil || isDone {
+		return err
+	}
+	starts, err := c.reader.Partitions.Directory.ListStarts(ctx, read.Keys)
+	if err != nil {
+		return err
+	}
+	return background.RunParallel(ctx, len(starts), func(ctx context.Context, index int) error {
+		part := read
+		if part.Keys.Start = starts[index]; index+1 < len(starts) {
+			part.Keys.End = starts[index+1]
+		}
+		return c.checkParts(ctx, part, freshness, visit)
+	})
 }
 
 // selectUnseenIntents returns the other attempts' intents in view whose writes read has not returned.

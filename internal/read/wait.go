@@ -4,7 +4,8 @@ import (
 	"context"
 	"errors"
 	"slices"
-	"sync/atomic"
+	"strings"
+	"sync"
 	"time"
 
 	"github.com/nuvola-fleet/ledger/internal/base/background"
@@ -136,22 +137,24 @@ func (w *Wait) validateReads(ctx context.Context, steps partition.StepRunner, is
 // cuts them at the bounds of their heads. Splits, and the changes that w ignores, then cause no further notification.
 func (w *Wait) renewReads(ctx context.Context, freshness partition.Freshness) error {
 	checker, reads := readChecker{reader: NewReader(w.resolver), fences: w.fences, isAwaited: w.isAwaited}, w.reads
-	groups := make([][]head.Read, len(reads))
-	var hasPendingIntent atomic.Bool
+	var mutex sync.Mutex
+	var parts []head.Read
+	hasPendingIntent := false
 	err := background.RunParallel(ctx, len(reads), func(ctx context.Context, index int) error {
 		read := reads[index]
 		return checker.checkParts(ctx, read, freshness, func(view *partition.View, keys keyrange.Range) {
 			part := head.Read{Keys: keys.CloneBounds(), Revision: max(read.Revision, view.Revision), Observed: read.Observed}
-			if groups[index] = append(groups[index], part); slices.ContainsFunc(checker.selectUnseenIntents(view, part), func(in *head.Intent) bool {
+			mutex.Lock()
+			defer mutex.Unlock()
+			parts = append(parts, part)
+			hasPendingIntent = hasPendingIntent || slices.ContainsFunc(checker.selectUnseenIntents(view, part), func(in *head.Intent) bool {
 				return in.HasSelectedWriteIn(keys, w.isAwaited)
-			}) {
-				hasPendingIntent.Store(true)
-			}
+			})
 		})
 	})
 	if err == nil {
-		w.reads = slices.Concat(groups...)
-		w.hasPendingIntent = hasPendingIntent.Load()
+		slices.SortFunc(parts, func(first, second head.Read) int { return strings.Compare(first.Keys.Start, second.Keys.Start) })
+		w.reads, w.hasPendingIntent = parts, hasPendingIntent
 	}
 	return err
 }

@@ -20,7 +20,7 @@ var watchMutations = []Mutation{
 		{"internal/format/head/versions.go", `key, _ := ParseHistoryKey(entry.Key)`, `key := entry.Key`},
 	}},
 	{"wait-keeps-one-part-after-split", scenarios, "TestWaitsReturnToSubscriptionsAfterSplitAndMerge", []Edit{
-		{"internal/read/wait.go", `w.reads = slices.Concat(groups...)`, `w.reads = groups[0][:1]`},
+		{"internal/read/wait.go", `w.reads, w.hasPendingIntent = parts,`, `w.reads, w.hasPendingIntent = parts[:1],`},
 	}},
 	{"owner-lists-no-range-deletion", scenarios, "TestOwnerNotifiesOfEveryKindOfChange", []Edit{
 		{"internal/format/head/watch.go", `case write.End != "":`, `case false:`},
