@@ -2,10 +2,12 @@ package table_test
 
 import (
 	"context"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/nuvola-fleet/ledger"
+	"github.com/nuvola-fleet/ledger/internal/base/config"
 	"github.com/nuvola-fleet/ledger/ledgertest"
 	"github.com/nuvola-fleet/ledger/objectstore/faultstore"
 	"github.com/nuvola-fleet/ledger/table"
@@ -61,5 +63,28 @@ func TestRunWithLeaseDoesNotWaitForItsOwnLostAcquisition(t *testing.T) {
 			t.Errorf("elapsed=%v, expected less than a minute", elapsed)
 		}
 		requireError(t, getError(loadLease(t, holder.DB)), ledger.ErrNotFound)
+	})
+}
+
+// A call with a near deadline is refused if its instance expects a slow commit, however fast that would be.
+func TestRenewalsOfRunWithLeaseHaveNoNearDeadline(t *testing.T) {
+	const duration = time.Second
+	runWithStoreTime(t, 1, func(t *testing.T, d deployment) {
+		var commitCount atomic.Int64
+		holder := d.database.OpenInstance(func(c *config.Config) {
+			c.BeforeFlip = func(ctx context.Context) error {
+				if deadline, _ := ctx.Deadline(); time.Until(deadline) < duration {
+					return ledger.ErrRetryable
+				}
+				commitCount.Add(1)
+				return nil
+			}
+		})
+		requireSuccess(t, orgLeases.RunWithLease(t.Context(), holder.DB, leasedKey, "first", duration, func(ctx context.Context, _ table.Lease[agentKey]) error {
+			if time.Sleep(3 * duration); commitCount.Load() < 6 {
+				t.Errorf("commitCount=%d, expected at least 6", commitCount.Load())
+			}
+			return ctx.Err()
+		}))
 	})
 }

@@ -114,6 +114,12 @@ func (a *leaseAcquisition[K]) waitUntilAvailable(ctx context.Context) error {
 	return err
 }
 
+// hiddenDeadlineContext ends with its parent, and reports no deadline. A call refuses to commit close to a
+// deadline, in order to avoid an unknown outcome. That of a renewal is harmless, and its refusal loses the lease.
+type hiddenDeadlineContext struct{ context.Context }
+
+func (hiddenDeadlineContext) Deadline() (time.Time, bool) { return time.Time{}, false }
+
 // renewUntilLost returns an ErrLeaseLost, at the latest one duration after the start of the last renewal that succeeded.
 func (a *leaseAcquisition[K]) renewUntilLost(ctx context.Context) error {
 	duration := a.lease.Duration
@@ -122,7 +128,7 @@ func (a *leaseAcquisition[K]) renewUntilLost(ctx context.Context) error {
 		err := background.SleepFor(renewalContext, time.Until(dueAt))
 		startedAt := time.Now()
 		if err == nil {
-			_, err = a.table.RenewLease(renewalContext, a.db, a.lease)
+			_, err = a.table.RenewLease(hiddenDeadlineContext{renewalContext}, a.db, a.lease)
 		}
 		switch cancel(); {
 		case err == nil:
