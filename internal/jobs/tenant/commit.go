@@ -6,6 +6,7 @@ import (
 	"fmt"
 
 	"github.com/nuvola-fleet/ledger"
+	"github.com/nuvola-fleet/ledger/internal/catalog"
 	"github.com/nuvola-fleet/ledger/internal/indexing"
 	"github.com/nuvola-fleet/ledger/internal/jobs"
 	"github.com/nuvola-fleet/ledger/internal/jobs/recordremoval"
@@ -62,7 +63,7 @@ func (w *ParentWriter) writeChanges(batch *jobs.Batch, changes []tableChange) (w
 	state, isInsertion := indexing.GetRunState(batch.Run), true
 	var insertedKeys []string
 	for position, change := range changes {
-		if isWritten, err := w.isChangeWritten(&change.ParentRecord, &keyStates[position]); err != nil {
+		if isWritten, err := w.isChangeWritten(batch.Context, &change, &keyStates[position]); err != nil {
 			return 0, err
 		} else if !isWritten {
 			continue
@@ -88,8 +89,8 @@ func (w *ParentWriter) writeChanges(batch *jobs.Batch, changes []tableChange) (w
 	return writeCount, transfer.MarkReturnedEvents(batch, insertedKeys)
 }
 
-// isChangeWritten returns ErrParentChanged if the job would have to replace a later commit. A cancellation skips such a key.
-func (w *ParentWriter) isChangeWritten(change *ParentRecord, state *jobs.KeyState) (bool, error) {
+// isChangeWritten returns ErrParentChanged if the job would have to replace a later commit. A cancellation skips such a key, and so does any job in a lease table.
+func (w *ParentWriter) isChangeWritten(ctx context.Context, change *tableChange, state *jobs.KeyState) (bool, error) {
 	switch {
 	case recordremoval.HasSameValue(&change.Entry, &state.Stored), state.HasOwnVersion:
 		return false, nil
@@ -98,10 +99,30 @@ func (w *ParentWriter) isChangeWritten(change *ParentRecord, state *jobs.KeyStat
 	case w.Parent.GetIdempotencyKeys().ContainsKey(change.Key):
 		// The record of a commit stays, and replaces that of a failed call.
 		return txn.OutranksRecord(&change.Entry, &state.Stored), nil
+	case state.IsWritable():
+		return true, nil
+	}
+	switch isLease, err := w.isLeaseRecord(ctx, change); {
+	case isLease || err != nil:
+		return false, err
 	case state.HasLaterCommit:
 		return false, fmt.Errorf("%w: it has written or deleted %s since the start of the job", ErrParentChanged, w.Parent.DescribeRecord(change.Key))
-	case state.MayBeTrimmed:
-		return false, fmt.Errorf("%w: versions of %s since the start of the job may be missing", ledger.ErrHistoryUnavailable, w.Parent.DescribeRecord(change.Key))
 	}
-	return true, nil
+	return false, fmt.Errorf("%w: versions of %s since the start of the job may be missing", ledger.ErrHistoryUnavailable, w.Parent.DescribeRecord(change.Key))
+}
+
+// isLeaseRecord reads the current catalog if necessary, because the writer of a later commit may have marked the table since the job's plan.
+func (w *ParentWriter) isLeaseRecord(ctx context.Context, change *tableChange) (bool, error) {
+	if change.table == nil {
+		return false, nil
+	}
+	hasLeases := func(c *catalog.Catalog) bool {
+		stored := c.Tables[change.table.Name]
+		return stored != nil && stored.HasLeases
+	}
+	if c := catalog.GetCatalogCache(w.Engine).Newest.Load(); c != nil && hasLeases(c) {
+		return true, nil
+	}
+	c, err := catalog.LoadCatalog(ctx, w.Engine)
+	return err == nil && hasLeases(c), err
 }

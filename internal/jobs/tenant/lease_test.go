@@ -1,28 +1,61 @@
 package tenant_test
 
 import (
-	"errors"
+	"fmt"
 	"testing"
 	"time"
 
+	"github.com/nuvola-fleet/ledger"
 	"github.com/nuvola-fleet/ledger/admin"
-	"github.com/nuvola-fleet/ledger/internal/lab/knownbug"
+	"github.com/nuvola-fleet/ledger/internal/catalog"
+	"github.com/nuvola-fleet/ledger/internal/engine"
 	"github.com/nuvola-fleet/ledger/table"
 )
 
+var leases = table.NewLeaseTable[string]("leases", table.InGroup(orgs))
+
+func (f *fixture) interruptAfterStart(call jobCall) {
+	f.t.Helper()
+	f.interruptJob("job", call, func() bool { return getError(admin.GetJob(f.t.Context(), f.db, "job")) == nil })
+}
+
 func TestRestoreCompletesBesideRenewalOfLease(t *testing.T) {
-	expectation := knownbug.ExpectFailure(t, "lease-renewal-stops-restore")
+	for _, hasMark := range []bool{true, false} {
+		t.Run(fmt.Sprint("hasMark=", hasMark), func(t *testing.T) {
+			runInDatabase(t, func(f *fixture) {
+				ctx, call := f.t.Context(), f.newRestore(f.putMembers(0, 1, "old"))
+				lease, err := leases.AcquireLease(ctx, f.db, "acme", "holder", time.Hour)
+				f.requireError(err, nil)
+				// Version 0.5 drops the mark.
+				f.requireError(getError(catalog.UpdateCatalog(ctx, engine.UnwrapHandle(f.db), func(c *catalog.Catalog) (bool, error) {
+					c.Tables[leases.GetName()].HasLeases = hasMark
+					return true, nil
+				})), nil)
+				f.interruptAfterStart(call)
+				f.requireError(getError(leases.RenewLease(ctx, f.db, lease)), nil)
+				f.requireError(call(f.openInstance(nil), "job"), nil)
+				f.requireError(getError(leases.RenewLease(ctx, f.db, lease)), table.ErrLeaseLost)
+				f.requireError(getError(leases.AcquireLease(ctx, f.db, "acme", "second", time.Hour)), nil)
+			})
+		})
+	}
+}
+
+func TestImportKeepsLeaseThatIsAcquiredDuringIt(t *testing.T) {
 	runInDatabase(t, func(f *fixture) {
-		ctx, leases := f.t.Context(), table.NewLeaseTable[string]("leases", table.InGroup(orgs))
-		call := f.newRestore(f.putMembers(0, 1, "old"))
-		lease, err := leases.AcquireLease(ctx, f.db, "acme", "holder", time.Hour)
+		ctx := f.t.Context()
+		f.putMembers(0, 1, "old")
+		first, err := leases.AcquireLease(ctx, f.db, "acme", "first", time.Hour)
 		f.requireError(err, nil)
-		f.interruptJob("restore", call, func() bool { return getError(admin.GetJob(ctx, f.db, "restore")) == nil })
-		f.requireError(getError(leases.RenewLease(ctx, f.db, lease)), nil)
-		if err := call(f.db, "restore"); errors.Is(err, table.ErrParentChanged) {
-			expectation.Errorf("err=%v, expected the completion of the restore", err)
-		} else {
-			f.requireError(err, nil)
-		}
+		call := f.newImport(f.exportParent())
+		f.putMembers(0, 1, "current")
+		f.requireError(getError(f.db.RunTransaction(ctx, func(tx *ledger.Tx) error { return leases.ReleaseLease(tx, first) })), nil)
+		f.interruptAfterStart(call)
+		second, err := leases.AcquireLease(ctx, f.db, "acme", "second", time.Hour)
+		f.requireError(err, nil)
+		f.requireError(call(f.db, "job"), nil)
+		f.requireNames(map[string]int{"old": 1})
+		f.requireError(getError(leases.RenewLease(ctx, f.db, second)), nil)
+		f.requireError(getError(leases.RenewLease(ctx, f.db, first)), table.ErrLeaseLost)
 	})
 }
