@@ -9,7 +9,9 @@ import (
 
 	"github.com/nuvola-fleet/ledger"
 	"github.com/nuvola-fleet/ledger/admin"
+	"github.com/nuvola-fleet/ledger/internal/base/config"
 	"github.com/nuvola-fleet/ledger/internal/lab/jobtest"
+	"github.com/nuvola-fleet/ledger/internal/lab/knownbug"
 	"github.com/nuvola-fleet/ledger/objectstore/memstore"
 )
 
@@ -56,5 +58,44 @@ func TestImportPassesOnErasureOfCallResult(t *testing.T) {
 				})
 			})
 		}
+	}
+}
+
+func TestImportPassesOnErasureOfCallResultWithoutExactFloor(t *testing.T) {
+	for name, isIncrement := range map[string]bool{"full export": false, "joined floor": true} {
+		t.Run(name, func(t *testing.T) {
+			bug := knownbug.ExpectFailure(t, "import-keeps-erased-call")
+			synctest.Test(t, func(t *testing.T) {
+				ctx, store, prefixes := t.Context(), memstore.NewStore(), []string{"first/", "second/"}
+				source := openDatabase(t, memstore.NewStore(), func(c *config.Config) { c.MaxErasureFloorCount = 1 })
+				runCall := func(db *ledger.DB, prefix, result string) string {
+					commit, err := db.RunTransaction(ctx, func(tx *ledger.Tx) error {
+						tx.SetResult([]byte(result))
+						return nil
+					}, ledger.WithIdempotencyKey("copied"), ledger.WithIdempotencyPrefix(prefix))
+					mustSucceed(t, err)
+					return string(commit.Result)
+				}
+				for _, prefix := range prefixes {
+					runCall(source, prefix, "secret-result")
+				}
+				var export strings.Builder
+				report, err := admin.ExportRecords(ctx, source, &export, admin.ExportOptions{})
+				mustSucceed(t, errors.Join(err, getError(importText(ctx, store, export.String()))))
+				for _, prefix := range prefixes {
+					mustSucceed(t, source.EraseRange(ctx, ledger.KeyRange{Prefix: prefix}, jobtest.WithNewID()))
+				}
+				input, options := export.String(), admin.ImportOptions{JobID: "again", Overwrite: true}
+				if isIncrement {
+					options.Increments = []io.ReadSeeker{strings.NewReader(exportDatabase(t, source, admin.ExportOptions{Since: report.Timestamp}))}
+				} else {
+					input = exportDatabase(t, source, admin.ExportOptions{})
+				}
+				mustSucceed(t, getError(admin.ImportRecords(ctx, store, strings.NewReader(input), options)))
+				if result := runCall(openDatabase(t, store), prefixes[0], "repeated"); result != "repeated" {
+					bug.Errorf("result=%q, expected no replay of the erased call", result)
+				}
+			})
+		})
 	}
 }

@@ -10,8 +10,12 @@
 
 **Wrong guess.** An equal value was taken for a copy. Two calls without a result have equal records, which `TestImportedRemovalKeepsRecordOfCommit` showed.
 
-**What stays.** A joined floor does not tell an erased record from a trimmed one, and a full export alone does not have the erased value. Those records stay.
-
 **Cost.** An input with erasures is read once more, and the import ends with one erasure. Each export reads the erasure log.
 
 **Test.** `TestImportPassesOnErasureOfCallResult` failed before the fix.
+
+## What is open
+
+A joined floor does not tell an erased record from a trimmed one, and a full export alone does not have the erased value. Those records stay.
+Erasing every imported record that the source lacks under such a floor was rejected by reasoning, and not built: a record that has only expired there may be within
+the destination's retention, and its call would commit twice. `TestImportPassesOnErasureOfCallResultWithoutExactFloor` is expected to fail.
