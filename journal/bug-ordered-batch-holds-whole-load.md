@@ -1,6 +1,6 @@
 # An ordered feed held a whole direct load in memory
 
-**Status.** Fixed for loads by version 0.5.
+**Status.** Fixed for loads by version 0.5 and later. Open for an earlier load with over 20 MiB of small transactions at one timestamp after its own start.
 
 **Found by** an independent model-run test of the fix that keeps small transactions whole. No release has the fault.
 
@@ -21,7 +21,7 @@ in a loaded or restored database could be split across batches, which is a wrong
 
 **Rejected.** Recognizing a loaded version by its revision 0. The history tree stores 0 for every version, so a load that has been overwritten looks like commits.
 
-**Test.** `TestOrderedFeedDividesLoadWithTransactionIDs`.
+**Tests.** `TestOrderedFeedDividesLoadWithTransactionIDs`. `TestOrderedFeedDividesLoadOfEarlierVersionAfterLoadTime` is an expected failure.
 
 **Cost.** At such a timestamp, loaded or restored versions with one transaction ID can be in several batches, as in version 0.2.
 A feed that meets one lists and reads the load records once.

@@ -9,11 +9,13 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/nuvola-fleet/ledger"
-	"github.com/nuvola-fleet/ledger/objectstore"
+	"github.com/nuvola-fleet/ledger/internal/base/background"
 	"github.com/nuvola-fleet/ledger/objectstore/faultstore"
 	"github.com/nuvola-fleet/ledger/table"
 	"github.com/nuvola-fleet/ledger/tuple"
@@ -52,36 +54,33 @@ func TestIndexScanOfLargeRecordsAfterSmallOnesHasBoundedPages(t *testing.T) {
 	})
 }
 
-// heapSampler is a store that measures the live heap at every 29th GET or scanned record.
-type heapSampler struct {
-	objectstore.Store
-	mutex                sync.Mutex
-	eventCount, peakSize int
-}
+// heapSampler measures the live heap after about every sampleInterval-th GET or large record.
+type heapSampler struct{ peakSize atomic.Int64 }
 
-func getLiveHeapSize() int {
+const sampleInterval = 29
+
+func getLiveHeapSize() int64 {
 	var stats runtime.MemStats
 	runtime.GC()
 	runtime.ReadMemStats(&stats)
-	return int(stats.HeapAlloc)
+	return int64(stats.HeapAlloc)
 }
 
-func (s *heapSampler) sampleHeap() {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if s.eventCount++; s.eventCount%29 == 0 {
-		s.peakSize = max(s.peakSize, getLiveHeapSize())
+func (s *heapSampler) sampleHeap() { s.peakSize.Store(max(s.peakSize.Load(), getLiveHeapSize())) }
+
+// watchStore samples until ctx ends, while all goroutines wait, so that no sample has their garbage.
+func (s *heapSampler) watchStore(ctx context.Context, store *faultstore.Store) {
+	for sampledCount := int64(0); background.SleepFor(ctx, roundTrip) == nil; {
+		if synctest.Wait(); store.GetCounts().GetCount >= sampledCount+sampleInterval {
+			sampledCount = store.GetCounts().GetCount
+			s.sampleHeap()
+		}
 	}
-}
-
-func (s *heapSampler) GetObject(ctx context.Context, name string, cachedETag objectstore.ETag) (objectstore.Object, error) {
-	s.sampleHeap()
-	return s.Store.GetObject(ctx, name, cachedETag)
 }
 
 func (s *heapSampler) countRecords(t *testing.T, records iter.Seq2[table.Record[agentKey, []byte], error]) (count int) {
 	for record, err := range records {
-		if requireSuccess(t, err); len(record.Value) > 1 {
+		if requireSuccess(t, err); len(record.Value) > 1 && count%sampleInterval == 0 {
 			s.sampleHeap()
 		}
 		count++
@@ -99,7 +98,7 @@ func TestOperationsOnLargeRecordsAfterSmallOnesHoldBoundedMemory(t *testing.T) {
 	records, byNumber := declareTable()
 	runDeployment(t, 1, func(t *testing.T, d deployment) {
 		writer, org := d.openDatabase(), getOrg(0)
-		orgRecords, sampler := table.Query{Prefix: tuple.Tuple{org}}, &heapSampler{Store: d.database.GetStore()}
+		orgRecords, sampler := table.Query{Prefix: tuple.Tuple{org}}, new(heapSampler)
 		putRecords := func(start, count, size int) ledger.Commit {
 			return requireResult(commitWrites(t, writer, func(tx *ledger.Tx) {
 				for number := start; number < start+count; number++ {
@@ -112,18 +111,23 @@ func TestOperationsOnLargeRecordsAfterSmallOnesHoldBoundedMemory(t *testing.T) {
 			withLarge = putRecords(start, 12, ledger.MaxValueSize)
 		}
 		measureOperation := func(name string, run func(db *ledger.DB)) {
-			sampler.eventCount, sampler.peakSize = 0, 0
-			store := faultstore.NewStore(sampler, fixedLatency, 1)
+			sampler.peakSize.Store(0)
+			store := faultstore.NewStore(d.database.GetStore(), fixedLatency, 1)
 			defer store.Close()
 			db := requireResult(ledger.OpenDatabase(t.Context(), store))(t)
 			initialSize := getLiveHeapSize()
 			startedAt := time.Now()
 			func() {
 				defer db.Close(t.Context())
+				var watcher sync.WaitGroup
+				defer watcher.Wait()
+				ctx, cancel := context.WithCancel(t.Context())
+				defer cancel()
+				watcher.Go(func() { sampler.watchStore(ctx, store) })
 				run(db)
 			}()
-			t.Logf("%s: %d MiB, %d GETs, %v", name, (sampler.peakSize-initialSize)>>20, store.GetCounts().GetCount, time.Since(startedAt))
-			if growth := sampler.peakSize - initialSize; growth > maxGrowth {
+			t.Logf("%s: %d MiB, %d GETs, %v", name, (sampler.peakSize.Load()-initialSize)>>20, store.GetCounts().GetCount, time.Since(startedAt))
+			if growth := sampler.peakSize.Load() - initialSize; growth > maxGrowth {
 				t.Errorf("%s: the live heap has grown by %d MiB, expected at most %d", name, growth>>20, maxGrowth>>20)
 			}
 		}
