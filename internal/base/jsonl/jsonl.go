@@ -16,9 +16,6 @@ import (
 	"unicode/utf16"
 	"unicode/utf8"
 
-	"golang.org/x/text/encoding/unicode"
-	"golang.org/x/text/transform"
-
 	"github.com/nuvola-fleet/ledger/internal/base/failure"
 )
 
@@ -38,7 +35,7 @@ func ReadLinesAfter[Line any](input io.Reader, skippedCount int64, visit func(*L
 	if err != nil {
 		return err
 	}
-	scanner := bufio.NewScanner(transform.NewReader(input, unicode.BOMOverride(transform.Nop)))
+	scanner := bufio.NewScanner(decodeText(input))
 	scanner.Buffer(make([]byte, 64<<10), maxLineSize)
 	scanner.Split(cutLine)
 	lineNumber := 1
@@ -80,7 +77,7 @@ func cutLine(data []byte, isEnd bool) (int, []byte, error) {
 func decodeLine[Line any](text []byte, line *Line) error {
 	// encoding/json would replace invalid text with U+FFFD.
 	if !IsValidUnicode(text) {
-		return fmt.Errorf("%w: the text is not valid UTF-8; use a _base64 field for other bytes", failure.ErrInvalidArgument)
+		return fmt.Errorf("%w: the text is not valid UTF-8, or has an unpaired surrogate; use a _base64 field for other bytes", failure.ErrInvalidArgument)
 	}
 	if text[0] != '{' {
 		return fmt.Errorf("%w: expected one JSON object per line, found %.20q", failure.ErrInvalidArgument, text)

@@ -1,12 +1,15 @@
 package jsonl
 
 import (
+	"bytes"
+	"encoding/binary"
 	"errors"
 	"io"
 	"slices"
 	"strings"
 	"testing"
 	"testing/iotest"
+	"unicode/utf16"
 
 	"golang.org/x/text/encoding/unicode"
 
@@ -24,12 +27,12 @@ func readKeys(input io.Reader) (keys []string, err error) {
 
 func TestReadLinesAcceptsOrdinaryFiles(t *testing.T) {
 	const clean = `{"key":"é"}` + "\n" + `{"key":"\ud83d\ude00\\ud800"}` + "\n"
-	utf16, err := unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().String(clean)
+	wideText, err := unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().String(clean)
 	if err != nil {
 		t.Fatal(err)
 	}
 	for name, input := range map[string]string{
-		"clean": clean, "BOM": "\ufeff" + clean, "UTF-16": utf16, "no final newline": strings.TrimSpace(clean),
+		"clean": clean, "BOM": "\ufeff" + clean, "UTF-16": wideText, "no final newline": strings.TrimSpace(clean),
 		"CR":                   strings.ReplaceAll(clean, "\n", "\r"),
 		"CRLF and blank lines": "\r\n" + strings.ReplaceAll(clean, "\n", " \r\n\t\r\n"), "upper case": strings.ReplaceAll(clean, "key", "KEY"),
 	} {
@@ -51,6 +54,27 @@ func TestReadLinesNamesBadLine(t *testing.T) {
 	}
 	if _, err := readKeys(strings.NewReader("{}\n" + strings.Repeat("x", maxLineSize+1))); !errors.Is(err, failure.ErrTooLarge) || !strings.HasPrefix(err.Error(), "line 2: ") {
 		t.Errorf("err=%v, expected ErrTooLarge in line 2", err)
+	}
+}
+
+func TestReadLinesRefusesOnlyUnpairedSurrogatesOfUTF16(t *testing.T) {
+	for _, order := range []binary.AppendByteOrder{binary.LittleEndian, binary.BigEndian} {
+		readUnits := func(units ...uint16) ([]string, error) {
+			var input []byte
+			for _, unit := range slices.Concat(utf16.Encode([]rune("\ufeff\n"+`{"key":"`)), units, []uint16{'"', '}'}) {
+				input = order.AppendUint16(input, unit)
+			}
+			return readKeys(iotest.OneByteReader(bytes.NewReader(input)))
+		}
+		expected := strings.Repeat("a😀\ufffd", 3000)
+		if keys, err := readUnits(utf16.Encode([]rune(expected))...); err != nil || !slices.Equal(keys, []string{expected}) {
+			t.Errorf("order=%v: keys=%.40q err=%v, expected the text", order, keys, err)
+		}
+		for _, units := range [][]uint16{{0xd800}, {0xdc00}, {0xdc00, 0xd800}, {0xd800, 0xd800, 0xdc00}} {
+			if keys, err := readUnits(units...); !errors.Is(err, failure.ErrInvalidArgument) || !strings.HasPrefix(err.Error(), "line 2: ") {
+				t.Errorf("order=%v units=%x: keys=%q err=%v, expected ErrInvalidArgument in line 2", order, units, keys, err)
+			}
+		}
 	}
 }
 
