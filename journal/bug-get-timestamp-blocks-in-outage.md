@@ -16,4 +16,4 @@ Only an unbounded wait or an error would do, and the call has no error.
 
 **Cost.** In that outage, the result is 15 s old. It is still at or above the instance's own commits.
 
-**Tests.** `TestGetTimestampEndsAtOperationTimeoutInStoreOutage` and `TestGetTimestampKeepsOrderInStoreOutage`. `TestGetTimestampOfSlowClockKeepsOrderInStoreOutage` is expected to fail. `TestNewMemberUsesFleetTimeAfterInterruption` models a pause of three minutes while the member's timers keep running, which is an outage, so it now sets a longer timeout.
+**Tests.** `TestGetTimestampEndsAtOperationTimeoutInStoreOutage` and `TestGetTimestampKeepsOrderInStoreOutage`, whose case of a clock that is an hour behind is expected to fail. `TestNewMemberUsesFleetTimeAfterInterruption` models a pause of three minutes while the member's timers keep running, which is an outage, so it now sets a longer timeout.

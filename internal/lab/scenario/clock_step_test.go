@@ -106,23 +106,14 @@ func TestGetTimestampEndsAtOperationTimeoutInStoreOutage(t *testing.T) {
 	})
 }
 
+// The store's time corrects a clock that is far ahead. One that is behind by half of the operation timeout is the known bug.
 func TestGetTimestampKeepsOrderInStoreOutage(t *testing.T) {
-	runWithClockedFleet(t, func(f *clockedFleet, offset time.Duration) {
-		if offset > -15*time.Second { // The store's time corrects a clock that is far ahead.
-			if err := checkTimestampOrderInOutage(f, offset); err != nil {
-				f.t.Error(err)
-			}
-		}
-	})
-}
-
-func TestGetTimestampOfSlowClockKeepsOrderInStoreOutage(t *testing.T) {
 	expectation := knownbug.ExpectFailure(t, "get-timestamp-blocks-in-outage")
 	runWithClockedFleet(t, func(f *clockedFleet, offset time.Duration) {
-		if offset <= -15*time.Second {
-			if err := checkTimestampOrderInOutage(f, offset); err != nil {
-				expectation.Errorf("%v", err)
-			}
+		if err := checkTimestampOrderInOutage(f, offset); err != nil && offset <= -15*time.Second {
+			expectation.Errorf("%v", err)
+		} else if err != nil {
+			f.t.Error(err)
 		}
 	})
 }
