@@ -53,7 +53,7 @@ func TestMergeErrorIsNotDroppedAfterFailedRead(t *testing.T) {
 			return nil, errRefused
 		}))
 		runMerge := func() error {
-			_, err := instance.DB.RunTransaction(t.Context(), func(tx *ledger.Tx) error {
+			_, err := instance.RunTransaction(t.Context(), func(tx *ledger.Tx) error {
 				tx.MergeValue("key", "once", 1, nil)
 				return nil
 			})

@@ -18,7 +18,7 @@ func decodeText(input io.Reader) io.Reader {
 	start, err := buffered.Peek(3)
 	var order binary.ByteOrder
 	switch {
-	case err != nil && err != io.EOF: //nolint:errorlint // Readers return io.EOF itself.
+	case err != nil && err != io.EOF:
 		return failedReader{err}
 	case bytes.HasPrefix(start, []byte("\ufeff")):
 		_, _ = buffered.Discard(3) // Peek has buffered them.

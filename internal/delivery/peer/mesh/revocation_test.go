@@ -27,7 +27,7 @@ func TestRevocationOfMostMembersEndsInTime(t *testing.T) {
 // A third member joins 25 s after the others, so its predecessor checks it 25 s after that one has given its own proof.
 func TestRevocationBeforeThatOfPredecessorEndsInTime(t *testing.T) {
 	expectation := knownbug.ExpectFailure(t, "revoked-members-keep-access")
-	runFleet(t, 2, func(t *testing.T, f *testFleet) {
+	runFleet(t, 2, func(_ *testing.T, f *testFleet) {
 		time.Sleep(25 * time.Second)
 		revoked := f.startInstances(1)[0]
 		f.waitForRoster(f.instances, 20*time.Second)
