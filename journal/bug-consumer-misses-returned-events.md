@@ -43,5 +43,6 @@ The model found that in 6 of 1,500 seeds, and 3,000 pass now.
 
 **Cost.** A consumer that read the event before its deletion has the same position, and is refused too. So are all consumers after the return of a stream that was deleted in several transactions, as by a cancellation, or was deleted and trimmed.
 A log's consumer starts again once. [Raw positions below the marker stay refused](bug-raw-append-before-import-is-refused.md), now in those cases too.
+An import that returns 80,000 deleted events took 7.4 and 7.8 s of CPU time, after one deletion and after 80. Before, it took 7.3 and 9.5 s (one run each).
 
 **What no database can know.** A copy of a state from before the deletion, or a tenant's export of one, has no trace of it. A consumer that moves there has missed an event that was deleted, which the guarantee has always excluded.
