@@ -6,7 +6,6 @@ import (
 	"slices"
 
 	"github.com/nuvola-fleet/ledger/internal/base/background"
-	"github.com/nuvola-fleet/ledger/internal/conflict"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
 	"github.com/nuvola-fleet/ledger/internal/partition"
@@ -101,7 +100,7 @@ func (a *attempt) prewritePart(ctx context.Context, p *part) error {
 func (a *attempt) sendPrewrite(ctx context.Context, p *part, submission *partition.Submission) (partition.Result, error) {
 	a.addPrewritten(p)
 	submission.JoinTrace(ctx)
-	if ended := slices.DeleteFunc(a.listConflictingAttempts(p), conflict.Blocker.IsPending); len(ended) > 0 {
+	if ended := a.listAttemptsToResolve(p); len(ended) > 0 {
 		a.resolver.ResendAfterBlockers(p.view, ended, submission)
 	} else {
 		submission.SendRequest(p.view)

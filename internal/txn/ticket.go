@@ -108,6 +108,15 @@ func (a *attempt) listConflictingAttempts(p *part) (others []conflict.Blocker) {
 	return others
 }
 
+// listAttemptsToResolve returns the conflicting attempts that have ended, whose Resolves the Prewrite of p carries.
+// A run that follows another of this instance leaves them to that: hundreds of runs would each queue hundreds of Resolves.
+func (a *attempt) listAttemptsToResolve(p *part) []conflict.Blocker {
+	if a.turn.hasPrediction() {
+		return nil
+	}
+	return slices.DeleteFunc(a.listConflictingAttempts(p), conflict.Blocker.IsPending)
+}
+
 // skipContendedRound reports whether the heads of the plan show enough older conflicting attempts. The call then backs off without its prewrites.
 func (a *attempt) skipContendedRound(ctx context.Context) bool {
 	isContended := !a.turn.hasPrediction() && slices.ContainsFunc(a.plan.prewrites, func(p *part) bool {
