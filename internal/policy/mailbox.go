@@ -69,7 +69,7 @@ func GetReplyPollInterval(age, minInterval time.Duration) time.Duration {
 // Each caller draws by itself, so the load settles where the share matches the capacity. See journal/mailbox-overload.md.
 func GetAdmittedShare(maxCallTime, commitTime, usualTime, remaining time.Duration) float64 {
 	// These are ratios of the available to the required time. A long deadline counts as maxUsualTimeCount calls, and so does not lengthen the queue.
-	const minRatio, fullRatio, maxUsualTimeCount, minUsualTime = 1.15, 1.6, 7, 750 * time.Millisecond
+	const minRatio, fullRatio, maxUsualTimeCount, minUsualTime = 1.0, 1.45, 7, 750 * time.Millisecond
 	if maxCallTime <= minUsualTime {
 		return 1 // Without a queue, a transaction that runs out of time delays no other.
 	}

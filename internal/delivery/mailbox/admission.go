@@ -152,9 +152,14 @@ type slowAverage struct {
 	updatedAt time.Time
 }
 
-// raiseToAverage adds current as a sample of at most maxSample, and returns the higher of it and the average.
-func (a *slowAverage) raiseToAverage(current, maxSample time.Duration) time.Duration {
+// raiseToAverage adds current as a sample, and returns the higher of it and the average. Only an overload has a queue that fewer calls would
+// shorten, so no other sample causes a refusal. The average alone never refuses over two thirds of the transactions with a timeout of 5 s.
+func (a *slowAverage) raiseToAverage(current time.Duration, isOverloaded bool) time.Duration {
 	const riseWindow, fallWindow = 3 * time.Second, 20 * time.Second
+	maxSample := time.Second
+	if isOverloaded {
+		maxSample = 1500 * time.Millisecond
+	}
 	change, window := min(current, maxSample)-a.value, riseWindow
 	if change < 0 {
 		window = fallWindow

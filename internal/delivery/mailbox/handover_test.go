@@ -125,3 +125,21 @@ func TestLostCallIsPostedAgainInTimeBesideSlowServer(t *testing.T) {
 		}
 	})
 }
+
+func TestMailboxAddsSlotsOnceItsOwnerExpectsMoreCalls(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		store := newFixedLatencyStore(t)
+		owner, caller := newTestService(t, store), newTestService(t, store)
+		var postRate atomic.Int64
+		options := ServerOptions{IsGrouped: true, RevisePostRate: func() float64 { return float64(postRate.Load()) }}
+		owner.Tasks.StartGoroutine(func(ctx context.Context) { owner.ServeCalls(ctx, "", delayedOwner{}, options) })
+		for _, step := range []struct{ postRate, slotCount uint64 }{{0, 1}, {2 * maxCallRate, policy.MaxGroupedSlotCount}} {
+			postRate.Store(int64(step.postRate))
+			time.Sleep(time.Second)
+			_, err := caller.LoadView(t.Context(), "", policy.Interval(0))
+			if known, _ := caller.statuses.Get(""); err != nil || known.slotCount != step.slotCount {
+				t.Errorf("postRate=%d: slotCount=%d err=%v, expected %d", step.postRate, known.slotCount, err, step.slotCount)
+			}
+		}
+	})
+}

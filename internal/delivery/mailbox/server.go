@@ -28,6 +28,8 @@ type Owner interface {
 type ServerOptions struct {
 	// PostRate is the calls per second that the mailbox expects at first.
 	PostRate float64
+	// RevisePostRate, which may be nil, returns a later value of PostRate. The mailbox adds slots at once when that rises.
+	RevisePostRate func() float64
 	// IsGrouped gives each group of slots a reply object. Only callers that read format 4 can decode those.
 	IsGrouped bool
 	// RequestsSearches, which may be nil, gives the result of the callers' Service.RequestsSearches in a grouped mailbox.
@@ -61,12 +63,19 @@ func (s *Service) ServeCalls(ctx context.Context, start string, owner Owner, opt
 	v := &server{Service: s, start: start, owner: owner, isGrouped: options.IsGrouped, requestsSearches: options.RequestsSearches, ctx: ctx, calledAt: time.Now()}
 	first := newReplyGroup(v, 0)
 	v.groups[0] = first
-	s.updateReader(Address{Start: start}, func(r *reader) {
-		r.postRate, r.receivedAt, r.server = max(r.getPostRateLocked(), options.PostRate), time.Now(), v
-	})
+	expectPostRate := func(rate float64) {
+		s.updateReader(Address{Start: start}, func(r *reader) {
+			r.postRate, r.receivedAt, r.server = max(r.getPostRateLocked(), rate), time.Now(), v
+		})
+	}
+	expectPostRate(options.PostRate)
 	defer s.updateReader(Address{Start: start}, (*reader).removeServerLocked)
 	for isOpen := true; isOpen && ctx.Err() == nil; {
 		startedAt := time.Now()
+		if options.RevisePostRate != nil && options.RevisePostRate() > options.PostRate {
+			options.PostRate = options.RevisePostRate()
+			expectPostRate(options.PostRate)
+		}
 		isOpen = owner.ShouldServe(v.getIdleTime())
 		isStored := first.writeObject(ctx, func(ctx context.Context, next *replyObject) error { return v.addStatus(ctx, next, isOpen) })
 		first.waitForNextWrite(ctx, startedAt, isOpen && isStored)
@@ -113,7 +122,11 @@ func (v *server) getCallTime() time.Duration {
 			ages = append(ages, v.limitSample(time.Since(running.startedAt)))
 		}
 	}
-	return v.slowAverage.raiseToAverage(v.callTimes.getMean(ages), 2*v.GetUsualCallTime())
+	callTime := v.callTimes.getMean(ages)
+	if v.Overload.IsStoreRefusing() {
+		callTime += callTime / 4 // The figure omits the callers' refused polls.
+	}
+	return v.slowAverage.raiseToAverage(callTime, v.Overload.IsOverloaded())
 }
 
 // limitSample bounds the weight of one call in the published time.

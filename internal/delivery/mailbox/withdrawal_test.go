@@ -189,7 +189,7 @@ func TestCallLeavesSlotThatStoreRefuses(t *testing.T) {
 
 func TestPublishedCallTimeFallsSlowlyOnlyAfterLastingOverload(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		const idleTime, maxSample, usualTime, timeout = 500 * time.Millisecond, 1500 * time.Millisecond, 750 * time.Millisecond, 5 * time.Second
+		const idleTime, usualTime, timeout = 500 * time.Millisecond, 750 * time.Millisecond, 5 * time.Second
 		var average slowAverage
 		// getShareAfter publishes callTime for duration, and returns the admitted share 2 s after that has ended.
 		getShareAfter := func(callTime, duration time.Duration) (share float64) {
@@ -197,7 +197,7 @@ func TestPublishedCallTimeFallsSlowlyOnlyAfterLastingOverload(t *testing.T) {
 				if time.Sleep(100 * time.Millisecond); elapsed >= duration {
 					callTime = idleTime
 				}
-				estimate := average.raiseToAverage(callTime, maxSample) + 175*time.Millisecond
+				estimate := average.raiseToAverage(callTime, callTime > idleTime) + 175*time.Millisecond
 				share = policy.GetAdmittedShare(estimate, estimate, usualTime, timeout)
 			}
 			return share
@@ -206,8 +206,8 @@ func TestPublishedCallTimeFallsSlowlyOnlyAfterLastingOverload(t *testing.T) {
 		if share := getShareAfter(time.Minute, time.Second); share != 1 {
 			t.Errorf("share=%.2f after a stall of 1 s, expected 1", share)
 		}
-		if share := getShareAfter(maxSample, 5*time.Second); share < 0.2 || share > 0.8 {
-			t.Errorf("share=%.2f after an overload of 5 s, expected 0.2 to 0.8", share)
+		if share := getShareAfter(time.Minute, 10*time.Second); share < 0.35 || share > 0.8 {
+			t.Errorf("share=%.2f after an overload of 10 s, expected 0.35 to 0.8", share)
 		}
 		if share := getShareAfter(idleTime, 8*time.Second); share != 1 {
 			t.Errorf("share=%.2f 12 s after the overload, expected 1", share)
