@@ -132,7 +132,7 @@ var tableMutations = []Mutation{
 		{"internal/catalog/key_type.go", `table.KeyType != d.KeyType`, `false`},
 	}},
 	{"build-registers-dropped-table", "table", "TestOnlyWriteRegistersDroppedTable", []Edit{
-		{"internal/jobs/schema/new_table.go", `!job.HasParameters(parameters)`, `true`},
+		{"internal/jobs/schema/new_table.go", `!job.HasParameters(parameters)`, `len(parameters) > 0`},
 	}},
 	{"read-misses-kept-members", "table", "TestWritesOfOneTransactionEqualSeparateOnes", []Edit{
 		{"internal/indexing/put.go", `!slices.ContainsFunc(s.putTables, isOther)`, `true`},
