@@ -27,3 +27,4 @@
 | --- | --- |
 | 200 erasures from one instance, and 50 from each of 4 | 12 s, 14 s |
 | 32 drops from one instance, and 8 from each of 4 | 14 s, 25 s |
+| 1,500 erasures from one instance | 35 s |
