@@ -1,6 +1,6 @@
 # The writers of one quota collapsed
 
-**Fixed.** A model-run test found it on version 0.5: 300 writers of the manual's quota recipe made 5 commits per second in both modes, and half of the calls failed.
+**Fixed in peer mode. In store-only mode the rate is fixed, but an instance can still starve.** A model-run test found it on version 0.5: 300 writers of the manual's quota recipe made 5 commits per second in both modes, and half of the calls failed.
 
 **Cause.** `GetTotal` scans a total's stripes, and the write adds to one of them. Turns existed only for keys that a closure reads singly and
 rewrites with a put. These calls therefore took advisory locks, whose handover takes three round trips.
@@ -23,6 +23,7 @@ rewrites with a put. These calls therefore took advisory locks, whose handover t
 | Run | Before | After |
 | --- | --- | --- |
 | The finder's script: real processes in peer mode, on a loaded machine, 45 s | 5 per second, half fail | 19,241 commits, none fails |
+| The same in store-only mode | 5 per second, half fail | 19,142 commits, 142 fail |
 | Virtual time, peer mode | | 871 per second |
 | The same beside six writers that do not read the total | | 448 |
 | Virtual time, store-only, three runs | | 334 to 404 |
@@ -33,6 +34,11 @@ with retained intents before that gave 57 to 159, and was dropped. A timeline sh
 
 **Cost.** In peer mode, a run that scans a range and writes in it makes one more call to the owner, to learn whether others take turns there.
 
-**What remains.** A range across partitions has no queue. A split cannot divide the total of a string or a large number, but it can divide one without a field.
+**What remains.** The first of those 142 calls had 53 attempts in 29 s, so its instance probably lost every race for that long. No run in virtual time showed it.
+A guess: a racer for a range also loads the nodes that the winner has flushed, and so misses [the winner's pause](bug-hot-record-starves-instances.md).
+With a pause of twice the length, one run had 10,343 commits and no failure, but a call still took 24 s. Another run shared the machine, so that shows little, and the change was not kept.
+The failures belong to [the hot record's known issue](bug-hot-record-collapses.md).
+
+A range across partitions has no queue. A split cannot divide the total of a string or a large number, but it can divide one without a field.
 
 **Tests.** `TestWritersOfOneQuotaAllCommit` had 135 to 189 failures in 300 calls. `range_turns_test.go` checks counts, pops from both ends, and both kinds of read.
