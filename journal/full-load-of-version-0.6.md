@@ -91,3 +91,8 @@ The complete cut and the empty database were reproduced on real processes of one
 **The model disagrees.** At `b0f496fd`, [the model of the complete cut](mailbox-capacity.md#results) answered 55% in one run, with 7% unknown, after 98.4% in a run with other flags. Its admission oscillated with a period of 8 s.
 Its heads made 27 revisions per second after the cut and 55 before, so two had probably merged as the cut began, as in 3 of 13 earlier runs. That is not traced, and `c997dd14` also raises the bytes from the store, which the model limits.
 An overloaded owner in a cut is therefore still not harmless. The full load stays just within the owners' capacity.
+
+## The fourth run
+
+**Questions.** Do the changes to the mailboxes' admission bring the complete cut to 99% answered and 0.1% unknown, and does the zone's cut recover without failures?
+Their model has passed wrongly four times. Do the faults that last ran at earlier commits still pass, after the changes to turns, snapshots and clock references?
