@@ -58,30 +58,22 @@ func scrubManifests(ctx context.Context, e *engine.Engine, c *catalog.Catalog, n
 }
 
 // ScrubAllManifests is scrubManifests for the indexes that were dropped before format 4. A read-only database
-// keeps their values until the next DropIndex of each table. A standby repeats the scrubs of its primary.
+// keeps their values until the next DropIndex of each table. A standby gets the scrubs of its primary in its passes.
 func ScrubAllManifests(ctx context.Context, e *engine.Engine) error {
+	if e.GetResolver().Partitions.Directory.Standby != nil {
+		return nil
+	}
 	c, err := loadCatalog(ctx, e)
-	if err != nil {
+	if err != nil || !slices.ContainsFunc(slices.Collect(maps.Values(c.Tables)), (*catalog.StoredTable).HasStaleManifests) {
 		return err
 	}
-	remover, isStandby := removal.NewRemover(e), e.GetResolver().Partitions.Directory.RefuseStandby() != nil
-	purges, err := c.ListScrubPurges(c.Timestamp, func(_ string, table *catalog.StoredTable) bool {
-		return isStandby && table.ManifestScrubVersion != 0 || !isStandby && table.HasStaleManifests()
-	})
-	switch {
-	case err != nil || len(purges) == 0:
-		return err
-	case isStandby:
-		err = remover.EraseVersions(ctx, purges)
-	default:
-		for _, name := range slices.Sorted(maps.Keys(c.Tables)) {
-			err = errors.Join(err, scrubManifests(ctx, e, c, name))
-		}
+	for _, name := range slices.Sorted(maps.Keys(c.Tables)) {
+		err = errors.Join(err, scrubManifests(ctx, e, c, name))
 	}
 	if err != nil && !errors.Is(err, failure.ErrReadOnly) {
 		return err
 	}
-	return remover.FinishImplicitErasure(ctx)
+	return removal.NewRemover(e).FinishImplicitErasure(ctx)
 }
 
 func loadCatalog(ctx context.Context, e *engine.Engine) (c *catalog.Catalog, err error) {

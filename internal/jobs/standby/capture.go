@@ -18,7 +18,6 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/base/failure"
 	"github.com/nuvola-fleet/ledger/internal/catalog"
 	"github.com/nuvola-fleet/ledger/internal/engine"
-	"github.com/nuvola-fleet/ledger/internal/format/codec"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
 	"github.com/nuvola-fleet/ledger/internal/format/tree"
@@ -53,6 +52,8 @@ type capture struct {
 	hasErasedKey atomic.Bool
 	// formatVersion is the highest storage format of the heads that have committed the captured versions.
 	formatVersion atomicmax.Uint64
+	// hasScrub means that the pass has a scrub of manifests, which needs format 4.
+	hasScrub bool
 
 	mutex sync.Mutex
 	next  stagedPass
@@ -89,15 +90,12 @@ func (c *capture) capturePass(ctx context.Context) error {
 	return err
 }
 
-// stageScrubs repeats the primary's scrubs of manifests, which no comparison finds. Before format 4, the standby's own upgrade does that.
+// stageScrubs repeats the primary's scrubs of manifests, which no comparison finds.
 func (c *capture) stageScrubs(ctx context.Context) error {
 	purges, err := catalog.ListRecordedScrubs(ctx, c.source, c.since, c.next.Timestamp)
-	if err == nil && len(purges) > 0 {
-		err = c.partitions.Directory.Format.ReloadMarker(ctx)
-	}
-	for index := 0; index < len(purges) && err == nil && c.partitions.Directory.Format.HasFormat(codec.Format4); index++ {
-		purges[index].ID = c.partitions.NewRequestID()
-		err = c.addRequest(ctx, &head.Request{Kind: head.KindPurge, Edit: &head.Edit{Purge: purges[index]}})
+	c.hasScrub = len(purges) > 0
+	for index := 0; index < len(purges) && err == nil; index++ {
+		err = c.addPurge(ctx, purges[index])
 	}
 	return err
 }

@@ -11,7 +11,7 @@ import (
 // A standby has the storage format of its primary, so that the primary's instances can fail over to it. Its upgrade begins before a
 // pass with versions of the later format is staged. It is complete only once a pass has all that the primary's upgrade has committed.
 
-// FormatUpgrader brings the standby to an upgrade, whose stage is StageMigrating or StageComplete.
+// FormatUpgrader brings the standby to an upgrade, whose stage is at least StageMigrating.
 type FormatUpgrader func(context.Context, directory.Upgrade) error
 
 // loadPrimaryFormat returns the last format whose upgrade is complete in primary. It sends no request unless the standby can still follow one.
@@ -21,6 +21,17 @@ func (r *Replica) loadPrimaryFormat(ctx context.Context, primary *engine.Engine)
 		err = format.ReloadMarker(ctx)
 	}
 	return format.GetVersion(), err
+}
+
+// prepareFormat precedes the staging of c.next. A scrub must be in the pass with the version of the catalog that records it, so the
+// standby activates format 4 for it. No step of the stages that this ends commits a transaction, so the standby then lacks none of their work.
+func (c *capture) prepareFormat(ctx context.Context) error {
+	if c.hasScrub {
+		if err := c.followUpgrade(ctx, directory.Upgrade{Target: codec.Format4, Stage: directory.StageActivating}); err != nil {
+			return err
+		}
+	}
+	return c.followUpgrade(ctx, directory.Upgrade{Target: int(c.formatVersion.GetValue()), Stage: directory.StageMigrating})
 }
 
 func (r *Replica) followUpgrade(ctx context.Context, upgrade directory.Upgrade) error {

@@ -271,7 +271,7 @@ func (r *Replica) runPass(ctx context.Context, primary *engine.Engine) (err erro
 	} else if !isComplete {
 		return fmt.Errorf("%w: removals have overtaken %d captures of the primary", failure.ErrRetryable, maxCaptureCount)
 	}
-	if err := r.followUpgrade(ctx, directory.Upgrade{Target: int(last.formatVersion.GetValue()), Stage: directory.StageMigrating}); err != nil {
+	if err := last.prepareFormat(ctx); err != nil {
 		return err
 	}
 	if err := r.stageAndApplyPass(ctx, last.next); err != nil {
