@@ -85,15 +85,14 @@ func (r *Replica) copyVersions(ctx context.Context, all head.Copy) error {
 			return err
 		}
 	}
-	starts, err := r.partitions.Directory.ListStarts(ctx, keyrange.Range{})
+	err := r.divideCopy(ctx, all, func(ctx context.Context, start string, part head.Copy) error {
+		r.partitions.Telemetry.ReportFailure(ctx, "split", r.followLayout(ctx, start, part))
+		return ctx.Err()
+	})
 	if err != nil {
 		return err
 	}
-	ends := slices.Concat(starts[1:], []string{""})
-	return background.RunParallel(ctx, len(starts), func(ctx context.Context, index int) (err error) {
-		rest := all
-		rest.FirstSequence += uint64(len(all.Versions) - len(tree.SelectEntries(all.Versions, keyrange.Range{Start: starts[index]})))
-		rest.Versions = tree.SelectEntries(all.Versions, keyrange.Range{Start: starts[index], End: ends[index]})
+	return r.divideCopy(ctx, all, func(ctx context.Context, _ string, rest head.Copy) (err error) {
 		for freshness := (partition.Freshness{}); len(rest.Versions) > 0 && err == nil; {
 			err = r.engine.RunStep(ctx, stepName, func(ctx context.Context) error {
 				copiedCount, err := r.copyFirstVersions(ctx, rest, freshness)
@@ -105,6 +104,29 @@ func (r *Replica) copyVersions(ctx context.Context, all head.Copy) error {
 		}
 		return err
 	})
+}
+
+// divideCopy passes the start key of each listed head to visit, with its part of all, concurrently.
+func (r *Replica) divideCopy(ctx context.Context, all head.Copy, visit func(ctx context.Context, start string, part head.Copy) error) error {
+	starts, err := r.partitions.Directory.ListStarts(ctx, keyrange.Range{})
+	if err != nil {
+		return err
+	}
+	ends := slices.Concat(starts[1:], []string{""})
+	return background.RunParallel(ctx, len(starts), func(ctx context.Context, index int) error {
+		part := all
+		part.FirstSequence += uint64(len(all.Versions) - len(tree.SelectEntries(all.Versions, keyrange.Range{Start: starts[index]})))
+		part.Versions = tree.SelectEntries(all.Versions, keyrange.Range{Start: starts[index], End: ends[index]})
+		return visit(ctx, starts[index], part)
+	})
+}
+
+func getSpan(versions []tree.Entry) keyrange.Range {
+	return keyrange.Range{Start: versions[0].Key, End: keyrange.ForKey(versions[len(versions)-1].Key).End}
+}
+
+func newCopyRequest(view *partition.View, c head.Copy) *head.Request {
+	return &head.Request{Kind: head.KindCopy, BaseRevision: view.Revision, RoutingKey: c.Versions[0].Key, Span: getSpan(c.Versions), Edit: &head.Edit{Copy: c}}
 }
 
 // copyFirstVersions sends one request. It returns 0 if that must be sent again, with a newer head.
@@ -124,10 +146,7 @@ func (r *Replica) copyFirstVersions(ctx context.Context, c head.Copy, freshness 
 		}
 	}
 	c.Versions = slices.Clone(c.Versions[:count])
-	request := &head.Request{
-		Kind: head.KindCopy, BaseRevision: view.Revision, RoutingKey: key,
-		Span: keyrange.Range{Start: key, End: keyrange.ForKey(c.Versions[count-1].Key).End}, Edit: &head.Edit{Copy: c},
-	}
+	request := newCopyRequest(view, c)
 	if view.Head.FindOutcome(request).Code == head.CodeDone {
 		return count, nil
 	}

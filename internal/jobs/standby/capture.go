@@ -69,10 +69,11 @@ func (c *capture) capturePass(ctx context.Context) error {
 		BlockPrefix: fmt.Sprintf("%s%016x-", c.getBlockPrefix(c.since), c.partitions.Settings.GetRandom()),
 	}
 	c.source.IgnoresFloors, c.writers = true, semaphore.NewWeighted(maxWrittenBlockCount)
-	ranges, err := c.selectTimestamp(ctx)
+	partitions, err := c.selectTimestamp(ctx)
 	if err != nil {
 		return err
 	}
+	c.primaryLayout = partitions
 	scans, scanContext := errgroup.WithContext(ctx)
 	scans.SetLimit(maxScanCount)
 	var copied settings
@@ -80,8 +81,8 @@ func (c *capture) capturePass(ctx context.Context) error {
 		copied, err = c.copyState(scanContext)
 		return err
 	})
-	for index := 0; index < len(ranges) && c.next.Timestamp > c.since; index++ {
-		scans.Go(func() error { return c.captureRange(scanContext, ranges[index]) })
+	for index := 0; index < len(partitions) && c.next.Timestamp > c.since; index++ {
+		scans.Go(func() error { return c.captureRange(scanContext, partitions[index].keys) })
 	}
 	scans.Go(func() error { return c.stageScrubs(scanContext) })
 	err = scans.Wait()
@@ -101,8 +102,8 @@ func (c *capture) stageScrubs(ctx context.Context) error {
 }
 
 // selectTimestamp chooses the primary's last commit. Every timestamp is a consistent state, so this needs no
-// round of the timestamp oracle, which would slow the writers. It returns the ranges of the partitions.
-func (c *capture) selectTimestamp(ctx context.Context) (ranges []keyrange.Range, err error) {
+// round of the timestamp oracle, which would slow the writers. It returns the primary's partitions.
+func (c *capture) selectTimestamp(ctx context.Context) (partitions primaryLayout, err error) {
 	c.next.Timestamp = c.since
 	maxClock := uint64(0)
 	err = c.source.Partitions.VisitHeads(ctx, keyrange.Set{copiedKeys}, func(ctx context.Context, view *partition.View, part keyrange.Set) (*partition.View, error) {
@@ -113,13 +114,15 @@ func (c *capture) selectTimestamp(ctx context.Context) (ranges []keyrange.Range,
 		}
 		c.mutex.Lock()
 		defer c.mutex.Unlock()
-		ranges, c.next.Timestamp, maxClock = append(ranges, part[0].CloneBounds()), max(c.next.Timestamp, timestamp), max(maxClock, view.Clock)
+		partitions = append(partitions, primaryPartition{part[0].CloneBounds(), view.Load.IsCoarse})
+		c.next.Timestamp, maxClock = max(c.next.Timestamp, timestamp), max(maxClock, view.Clock)
 		return view, err
 	})
+	slices.SortFunc(partitions, func(first, second primaryPartition) int { return strings.Compare(first.keys.Start, second.keys.Start) })
 	if err == nil && maxClock < c.since {
 		err = fmt.Errorf("%w: the primary ends at timestamp %d, and the standby at %d; it is an earlier copy of the bucket", failure.ErrInvalidArgument, maxClock, c.since)
 	}
-	return ranges, err
+	return partitions, err
 }
 
 // listPurgeIDs advances the clocks of keys first. A purge that it misses then has a clock at or above the next pass's since.

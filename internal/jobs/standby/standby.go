@@ -67,6 +67,8 @@ type Replica struct {
 	runs       map[uint64]*purgeRun
 	hints      *purgeHints
 	goroutines sync.WaitGroup
+	// primaryLayout is that of the last capture. It is empty before the first.
+	primaryLayout primaryLayout
 	// inherited is the last state that was read from the primary.
 	inherited *inherit.State
 	// missesNoPurge means that the stored state has had noMissedPurge.

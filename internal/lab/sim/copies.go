@@ -75,10 +75,16 @@ func (s *copyRun) runClients(tenants []*tenantClient) {
 	}
 	own := s.drawRandom()
 	backups.Go(func() { s.takeBackups(own) })
+	var merges sync.WaitGroup
+	for _, standby := range s.standbys {
+		own := s.drawRandom()
+		merges.Go(func() { s.mergeStandbyHeads(own, standby) })
+	}
 	writers.Go(s.streams.runCalls)
 	runTenantClients(s.tenants)
 	writers.Wait()
 	close(s.finished)
+	merges.Wait()
 	for _, standby := range s.standbys {
 		s.waitUntilCreated(standby)
 	}

@@ -39,6 +39,7 @@ func (s *copyRun) checkCopies(mayHaveTwoWriters bool) {
 		s.addViolation(ruleOneWriter, "%v accept writes", writers)
 	}
 	for _, standby := range s.standbys {
+		s.countLayoutChanges(standby)
 		s.checkStandby(standby)
 	}
 	s.useDatabase(s.store, func(ctx context.Context, db *ledger.DB) {
