@@ -136,6 +136,9 @@ func (j *backupJob) runPasses(ctx context.Context) error {
 		if err := j.requireExportAt(ctx, start.Header.Timestamp); err != nil {
 			return false, err
 		}
+		if _, err := j.getLayoutTask(passIndex).agreeOnResult(ctx, func(ctx context.Context) (backupLayout, error) { return readLayout(ctx, j.engine) }); err != nil {
+			return false, err
+		}
 		if end, err = j.exportParts(ctx, passIndex, start.Header, start.IsContinuation); err != nil {
 			return false, err
 		}

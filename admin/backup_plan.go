@@ -1,7 +1,6 @@
 package admin
 
 import (
-	"bytes"
 	"context"
 	"fmt"
 	"slices"
@@ -36,7 +35,7 @@ type backupPlan struct {
 // backupPart is the keys from Start to the next part.
 type backupPart struct {
 	Start []byte `json:"start_base64"`
-	// StartsPartition and IsCoarse record the layout, which a restore builds again.
+	// StartsPartition and IsCoarse record the layout. A restore uses that of the plan if its last pass has no backupLayout.
 	StartsPartition bool `json:"starts_partition,omitempty"`
 	IsCoarse        bool `json:"is_coarse,omitempty"`
 }
@@ -113,7 +112,7 @@ func planParts(ctx context.Context, partitions *partition.Manager, hasHistory bo
 		parts = append(append(parts, backupPart{[]byte(keys[0].Start), true, view.Load.IsCoarse}), cuts...)
 		return view, err
 	})
-	slices.SortFunc(parts, func(first, second backupPart) int { return bytes.Compare(first.Start, second.Start) })
+	sortParts(parts)
 	return parts, err
 }
 

@@ -75,6 +75,8 @@ type restoreJob struct {
 	source  backupStore
 	options RestoreOptions
 	plan    backupPlan
+	// pieces has the parts of plan, divided at the start keys of the restored partitions.
+	pieces backupPlan
 	// passes has the starts of the passes that the restore merges. header is that of the last, and erasedKeys has those of all.
 	passes     []passStart
 	header     exportHeader
@@ -92,6 +94,9 @@ type restoreJob struct {
 type restoreParameters struct {
 	PassCount      int `json:"pass_count"`
 	LaterPassCount int `json:"later_pass_count,omitempty"`
+	// HasLastLayout and HasRestoredLayout mean that the job uses the backupLayout of the last pass that it reads, and of the last that it merges.
+	HasLastLayout     bool `json:"has_last_layout,omitempty"`
+	HasRestoredLayout bool `json:"has_restored_layout,omitempty"`
 }
 
 func (j *restoreJob) newRequest(ctx context.Context) (request load.Request, err error) {
@@ -124,7 +129,16 @@ func (j *restoreJob) newRequest(ctx context.Context) (request load.Request, err 
 		input, laterPassCount = append(input, " keep erased"...), 0
 	}
 	digest := sha256.Sum256(input)
-	parameters, err := json.Marshal(restoreParameters{passCount, laterPassCount})
+	selected := restoreParameters{PassCount: passCount, LaterPassCount: laterPassCount}
+	if !j.isSeed { // Version 0.5 compatibility: it can share the first copy of a standby, whose plan is recent.
+		if selected.HasLastLayout, err = j.source.checkHasLayout(ctx, passCount+laterPassCount-1); err == nil {
+			selected.HasRestoredLayout, err = j.source.checkHasLayout(ctx, passCount-1)
+		}
+		if err != nil {
+			return request, err
+		}
+	}
+	parameters, err := json.Marshal(selected)
 	return load.Request{ID: j.options.JobID, Kind: load.KindRestore, InputDigest: digest[:], Parameters: parameters, FollowsSource: true}, cmp.Or(err, j.plan.checkPlan())
 }
 
@@ -170,6 +184,9 @@ func (j *restoreJob) selectPasses(ctx context.Context, job *load.Job) (err error
 			}
 		}
 	}
+	if err := j.planPieces(ctx, parameters); err != nil {
+		return err
+	}
 	job.Origin = j.header.getOrigin()
 	job.Origin.Timestamp = j.getTimestamp()
 	state, err := inherit.DecodeState(encodedState)
@@ -194,10 +211,10 @@ func (j *restoreJob) buildDatabase(ctx context.Context, job *load.Job) (starts [
 	if err := j.getPartTasks().finishTasks(ctx, j.options.OnProgress, "parts restored", j.restorePart); err != nil {
 		return nil, nil, err
 	}
-	firstPartIndexes, starts := j.listPartitions()
+	firstPieceIndexes, starts := j.listPartitions()
 	partitions := newTasks[int64](j.load.Client, len(starts), j.load.GetNames().GetLoadPrefix()+"partitions/")
 	err = partitions.finishTasks(ctx, j.options.OnProgress, "partitions restored", func(ctx context.Context, index int) (int64, error) {
-		return j.joinParts(ctx, firstPartIndexes[index])
+		return j.joinPieces(ctx, firstPieceIndexes[index])
 	})
 	if err != nil {
 		return nil, nil, err
@@ -216,13 +233,4 @@ func (j *restoreJob) buildDatabase(ctx context.Context, job *load.Job) (starts [
 		result, err = json.Marshal(BackupReport{ledger.Timestamp(j.getTimestamp()), recordCount})
 	}
 	return starts, result, err
-}
-
-func (j *restoreJob) listPartitions() (firstPartIndexes []int, starts []string) {
-	for index, part := range j.plan.Parts {
-		if part.StartsPartition {
-			firstPartIndexes, starts = append(firstPartIndexes, index), append(starts, string(part.Start))
-		}
-	}
-	return firstPartIndexes, starts
 }

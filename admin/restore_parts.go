@@ -15,11 +15,10 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/format/streams"
 	"github.com/nuvola-fleet/ledger/internal/format/tree"
 	"github.com/nuvola-fleet/ledger/internal/jobs/removal"
-	"github.com/nuvola-fleet/ledger/internal/partition/bulk"
 	"github.com/nuvola-fleet/ledger/objectstore"
 )
 
-// restoredPart is a part whose leaves are stored.
+// restoredPart is a piece whose leaves are stored.
 type restoredPart struct {
 	RecordCount int64 `json:"record_count"`
 	// Leaves has keys, which no erasure would find here. It is removed once the head of the partition is stored.
@@ -28,18 +27,6 @@ type restoredPart struct {
 
 func (j *restoreJob) getPartTasks() typedTasks[restoredPart] {
 	return newTasks[restoredPart](j.load.Client, len(j.plan.Parts), j.load.GetNames().GetLoadPrefix()+"parts/")
-}
-
-// findPartition returns the partition of a part, which has the parts in [startIndex, endIndex).
-func (j *restoreJob) findPartition(partIndex int) (_ bulk.Partition, startIndex, endIndex int) {
-	parts := j.plan.Parts
-	for startIndex = partIndex; !parts[startIndex].StartsPartition; {
-		startIndex--
-	}
-	for endIndex = partIndex + 1; endIndex < len(parts) && !parts[endIndex].StartsPartition; {
-		endIndex++
-	}
-	return bulk.Partition{Load: j.load, Keys: j.plan.getKeys(startIndex, endIndex), IsCoarse: parts[startIndex].IsCoarse}, startIndex, endIndex
 }
 
 // The reader of a pass holds one segment of its stream in memory.
@@ -84,10 +71,8 @@ func (j *restoreJob) openChain(ctx context.Context, partIndex int) (chain *expor
 
 // restorePart needs no earlier check of its input, because nothing is visible before all parts are stored.
 func (j *restoreJob) restorePart(ctx context.Context, partIndex int) (part restoredPart, err error) {
-	partition, _, _ := j.findPartition(partIndex)
-	keys := j.plan.getKeys(partIndex, partIndex+1)
-	writer := partition.NewPartWriter(ctx, keys)
-	defer writer.Close()
+	keys, writer := j.plan.getKeys(partIndex, partIndex+1), j.newPartWriter(ctx, partIndex)
+	defer writer.close()
 	var bounds historyBounds
 	lastKey := ""
 	later, err := j.loadLaterErasures(ctx, partIndex, func(version tree.Entry) error {
@@ -96,8 +81,8 @@ func (j *restoreJob) restorePart(ctx context.Context, partIndex int) (part resto
 				return nil
 			}
 		}
-		part.RecordCount, lastKey = part.RecordCount+1, version.Key
-		return writer.AddVersion(version)
+		lastKey = version.Key
+		return writer.addVersion(ctx, version)
 	})
 	var chain *exportChain
 	var maxPurgedTimestamp uint64
@@ -122,23 +107,22 @@ func (j *restoreJob) restorePart(ctx context.Context, partIndex int) (part resto
 	if err != nil {
 		return part, fmt.Errorf("part %d of the backup: %w", partIndex, err)
 	}
-	writer.SetHistoryBounds(bounds.floors.AddFloors(later.listFloors()...), j.getTimestamp())
-	writer.RaisePurgedTimestamp(max(min(getMaxErasureTimestamp(bounds.floors), maxPurgedTimestamp), getMaxErasureTimestamp(later.listFloors())))
-	part.Leaves, err = writer.FinishPart()
-	return part, err
+	maxPurgedTimestamp = max(min(getMaxErasureTimestamp(bounds.floors), maxPurgedTimestamp), getMaxErasureTimestamp(later.listFloors()))
+	return writer.finishPieces(ctx, bounds.floors.AddFloors(later.listFloors()...), maxPurgedTimestamp)
 }
 
-// joinParts stores the partition that starts with a part, and returns the count of its records.
-func (j *restoreJob) joinParts(ctx context.Context, partIndex int) (recordCount int64, err error) {
-	partition, startIndex, endIndex := j.findPartition(partIndex)
-	writer, tasks, isStored := partition.NewWriter(ctx), j.getPartTasks(), false
+// joinPieces stores the partition that starts with a piece, and returns the count of its records.
+func (j *restoreJob) joinPieces(ctx context.Context, pieceIndex int) (recordCount int64, err error) {
+	partition, startIndex, endIndex := j.findPartition(pieceIndex)
+	writer, isStored := partition.NewWriter(ctx), false
 	defer writer.Close()
 	eTags, recordCounts := make([]objectstore.ETag, endIndex-startIndex), []int64{}
 	const maxLoadedPartCount = 32
 	for offset := 0; offset < len(eTags) && err == nil; offset += maxLoadedPartCount {
 		var parts []restoredPart
 		parts, err = background.MapParallel(ctx, min(maxLoadedPartCount, len(eTags)-offset), func(ctx context.Context, index int) (part restoredPart, err error) {
-			part, eTags[offset+index], err = tasks.loadResultAndETag(ctx, startIndex+offset+index)
+			tasks, taskIndex := j.locatePiece(startIndex + offset + index)
+			part, eTags[offset+index], err = tasks.loadResultAndETag(ctx, taskIndex)
 			return part, err
 		})
 		for _, part := range parts {
@@ -156,6 +140,7 @@ func (j *restoreJob) joinParts(ctx context.Context, partIndex int) (recordCount 
 	}
 	return recordCount, background.RunParallel(ctx, len(eTags), func(ctx context.Context, index int) error {
 		result, _ := json.Marshal(restoredPart{RecordCount: recordCounts[index]}) // It has only a number.
-		return tasks.ReplaceResult(ctx, startIndex+index, eTags[index], result)
+		tasks, taskIndex := j.locatePiece(startIndex + index)
+		return tasks.ReplaceResult(ctx, taskIndex, eTags[index], result)
 	})
 }

@@ -36,13 +36,15 @@ func (p Partition) NewPartWriter(ctx context.Context, keys keyrange.Range) *Writ
 	return w
 }
 
-// FinishPart stores the remaining leaves, and returns the argument of AddPart.
-func (w *Writer) FinishPart() ([]byte, error) {
-	if err := w.finishTrees(); err != nil {
-		return nil, err
-	}
-	return head.EncodeHead(w.head), nil
+// StoreLeaves stores the remaining leaves of a part. It follows the last AddVersion, and releases all versions.
+func (w *Writer) StoreLeaves() error {
+	err := w.finishTrees()
+	w.live, w.history, w.previous = nil, nil, tree.Entry{}
+	return err
 }
+
+// EncodePart follows StoreLeaves, and returns the argument of AddPart.
+func (w *Writer) EncodePart() []byte { return head.EncodeHead(w.head) }
 
 // AddPart adds the part that follows those added before.
 func (w *Writer) AddPart(encoded []byte) error {
