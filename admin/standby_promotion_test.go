@@ -248,3 +248,22 @@ func TestPassiveReplicatorDelaysNoRetention(t *testing.T) {
 		}
 	})
 }
+
+func TestStandbyThatReportsItsPromotionOpensAsOrdinaryDatabase(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		primary, store := openDatabase(t, memstore.NewStore()), memstore.NewStore()
+		mustPutValue(t, primary, "key", nil)
+		standby := copyOnce(t, store, primary)
+		promoter := openDatabase(t, &interceptedStore{Store: store, beforePut: func(name string, _ []byte) error {
+			if name == "descriptor-created" {
+				return objectstore.ErrRejected
+			}
+			return nil
+		}})
+		_, promotionErr := admin.PromoteStandby(t.Context(), promoter, admin.PromoteOptions{Force: true})
+		if status, err := admin.GetStandbyStatus(t.Context(), standby); promotionErr == nil || err != nil || !status.IsPromoted {
+			t.Fatalf("promotionErr=%v status=%+v err=%v, expected a failure after the promoted checkpoint", promotionErr, status, err)
+		}
+		mustPutValue(t, openDatabase(t, store), "key", []byte("later"))
+	})
+}

@@ -76,7 +76,7 @@ func OpenDirectory(ctx context.Context, client *storeio.Client) (*Directory, err
 		}
 	}
 	if format.known.Load().role == roleStandby {
-		directory.Standby = &Standby{format: format}
+		directory.Standby = openStandby(ctx, format)
 	}
 	if !format.IsWritable() {
 		client.SetWriteGate(format.checkPut)

@@ -100,6 +100,16 @@ type Standby struct {
 	knownTimestamp atomicmax.Uint64
 }
 
+// openStandby returns nil if the checkpoint is promoted. That is the commit point of a promotion, whose process may have ended before RecordPromotion.
+func openStandby(ctx context.Context, format *Format) *Standby {
+	s := &Standby{format: format}
+	if checkpoint, _ := s.loadCheckpoint(ctx); !checkpoint.IsPromoted { // Each read reports an error of the checkpoint.
+		return s
+	}
+	_ = s.RecordPromotion(ctx) // The credentials may be read-only. The next instance tries again.
+	return nil
+}
+
 // RefuseStandby returns ErrStandby if the instance has opened a standby.
 func (d *Directory) RefuseStandby() error {
 	if d.Standby != nil {
