@@ -76,9 +76,8 @@ func (s *copyRun) runClients(tenants []*tenantClient) {
 	own := s.drawRandom()
 	backups.Go(func() { s.takeBackups(own) })
 	var merges sync.WaitGroup
-	for _, standby := range s.standbys {
-		own := s.drawRandom()
-		merges.Go(func() { s.mergeStandbyHeads(own, standby) })
+	for index, standby := range s.standbys {
+		merges.Go(func() { s.mergeStandbyHeads(workload.NewRandom(s.seed+uint64(index), streamPolls), standby) })
 	}
 	writers.Go(s.streams.runCalls)
 	runTenantClients(s.tenants)
