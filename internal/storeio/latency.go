@@ -21,7 +21,8 @@ const (
 type latencyTracker struct {
 	// quantile is 0 at first, and then a guess until the first estimate.
 	quantile atomic.Int64
-	median   atomic.Int64
+	// median is 0 until the first estimate. earlyMedian is that of the samples from which quantile was guessed.
+	median, earlyMedian atomic.Int64
 	// estimatedAt is nil until the first estimate.
 	estimatedAt atomic.Pointer[time.Time]
 
@@ -34,6 +35,11 @@ type latencyTracker struct {
 
 func (t *latencyTracker) getQuantile() time.Duration {
 	return cmp.Or(time.Duration(t.quantile.Load()), initialQuantile)
+}
+
+// getMedian returns 0 below policy.MinGuessSampleCount samples.
+func (t *latencyTracker) getMedian() time.Duration {
+	return time.Duration(cmp.Or(t.median.Load(), t.earlyMedian.Load()))
 }
 
 func (t *latencyTracker) getEstimateAge() time.Duration {
@@ -52,6 +58,7 @@ func (t *latencyTracker) addSample(latency time.Duration) (isRenewed bool) {
 	t.trend.AddSample(latency)
 	if t.sampleCount >= policy.MinGuessSampleCount && t.sampleCount < policy.EstimateInterval {
 		median := slices.Sorted(slices.Values(t.samples[:t.sampleCount]))[t.sampleCount/2]
+		t.earlyMedian.Store(int64(median))
 		t.quantile.Store(int64(policy.GuessRoundTrip(median)))
 	}
 	if t.sampleCount%policy.EstimateInterval == 0 || t.sampleCount > policy.EstimateInterval && t.getEstimateAge() > policy.MaxEstimateAge {

@@ -41,6 +41,25 @@ func TestWriteEstimateRecoversThroughGetsAfterProcessWasFrozen(t *testing.T) {
 	}
 }
 
+// A member that owns no head sends few GETs and hardly any PUT, and its Commits still take a round trip.
+func TestWriteEstimateOfInstanceWithFewRequestsIsOneRoundTrip(t *testing.T) {
+	const latency = 50 * time.Millisecond
+	for _, getCount := range []int{policy.MinGuessSampleCount, sampleWindow} {
+		for _, putCount := range []int{0, 1, policy.EstimateInterval - 1} {
+			client := newOfflineClient()
+			for range getCount {
+				client.getLatency.addSample(latency)
+			}
+			for range putCount {
+				client.putLatency.addSample(latency)
+			}
+			if estimate := client.EstimateWriteTime("object", false); estimate != latency {
+				t.Errorf("getCount=%d putCount=%d: estimate=%v, expected %v", getCount, putCount, estimate, latency)
+			}
+		}
+	}
+}
+
 func TestWriteEstimateOfMemberThatReachesOwnersStaysBelowUsualDeadlines(t *testing.T) {
 	for name, test := range map[string]struct {
 		hasPeers, isFallingBack bool

@@ -1,6 +1,7 @@
 package storeio
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"time"
@@ -27,8 +28,8 @@ func (c *Client) maySpeculate(name string) bool {
 
 // EstimateWriteTime returns the time below which the outcome of a write to name is unlikely to be known.
 func (c *Client) EstimateWriteTime(name string, isCombined bool) time.Duration {
-	// Refused writes add no samples, so the GETs must be able to correct an outdated median.
-	roundTrip := min(time.Duration(min(c.putLatency.median.Load(), c.getLatency.median.Load())), policy.MaxRoundTrip)
+	// Refused writes add no samples, so the GETs must be able to correct an outdated median. A member that owns no head sends hardly any PUT.
+	roundTrip := min(c.getLatency.getMedian(), cmp.Or(c.putLatency.getMedian(), policy.MaxRoundTrip), policy.MaxRoundTrip)
 	estimate := policy.EstimateWriteTime(roundTrip, c.Overload.Objects.GetInterval(name), isCombined, c.Overload.HasMetOverload())
 	if estimate = max(estimate, overload.GetLagTime(c.Overload.GetLag())); isCombined {
 		return estimate
