@@ -100,7 +100,9 @@ func (a *attempt) sendCommit(ctx context.Context, commit *head.Request) error {
 		return err
 	}
 	a.statusView, a.status = result.View, result.Status
-	a.state = getStateAfterCommit(result.Outcome, submission.MayApply(), submission.MayReplaceRequest(result))
+	// In stateInDoubt, a conditional Commit is on its way too.
+	mayApply := submission.MayApply() && (a.state == stateInDoubt || !isRefusedBySplit(commit, result.Outcome, result.View.Contents))
+	a.state = getStateAfterCommit(result.Outcome, mayApply, submission.MayReplaceRequest(result))
 	return a.settleOutcome(ctx, a.call.explainOutcome(result.Outcome))
 }
 

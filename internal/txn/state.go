@@ -35,7 +35,7 @@ func getStateAfterError(mayApply bool) attemptState {
 	return stateUncommitted
 }
 
-// getStateAfterCommit returns the state after the outcome of a Commit. mayApply is partition.Submission.MayApply, and
+// getStateAfterCommit returns the state after the outcome of a Commit. mayApply means that another copy may apply, and
 // isUnrecorded means that the head has no result for the Commit.
 func getStateAfterCommit(outcome head.Outcome, mayApply, isUnrecorded bool) attemptState {
 	switch {
@@ -49,6 +49,15 @@ func getStateAfterCommit(outcome head.Outcome, mayApply, isUnrecorded bool) atte
 		return stateRepeatable
 	}
 	return stateUncommitted
+}
+
+// isRefusedBySplit reports whether outcome, which is that of commit in h, shows that no copy of commit has applied or ever will.
+//
+// h has the attempt's status if there is one, and would then have reported that. It lacks a part of the span, which only a merge can
+// return. That merge is later than h, and so than the base revision, and refuses such a request. See journal/bug-split-leaves-commits-in-doubt.md.
+func isRefusedBySplit(commit *head.Request, outcome head.Outcome, h *head.Contents) bool {
+	return outcome.Code == head.CodeWrongRange && h.IsActive() && h.Keys.ContainsKey(commit.RoutingKey) &&
+		commit.Span.ContainsKey(commit.RoutingKey) && !h.Keys.ContainsRange(commit.Span) && max(commit.BaseRevision, commit.Owner.BaseRevision) <= h.Revision
 }
 
 // getStateAfterDecision returns the state of an attempt whose status object shows the final status.

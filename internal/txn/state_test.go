@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/nuvola-fleet/ledger/internal/format/head"
+	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
 )
 
 func TestStateAfterCommitIsInDoubtWhileCommitMayHaveApplied(t *testing.T) {
@@ -25,6 +26,30 @@ func TestStateAfterCommitIsInDoubtWhileCommitMayHaveApplied(t *testing.T) {
 	} {
 		if state := getStateAfterCommit(test.outcome, test.mayApply, test.isUnrecorded); state != test.expected {
 			t.Errorf("%s: state=%d, expected %d", name, state, test.expected)
+		}
+	}
+}
+
+func TestOnlyCommitThatSpansBoundaryOfItsStatusObjectIsRefusedForGood(t *testing.T) {
+	for name, test := range map[string]struct {
+		change   func(*head.Request, *head.Outcome, *head.Contents)
+		expected bool
+	}{
+		"spans the end": {func(*head.Request, *head.Outcome, *head.Contents) {}, true},
+		"spans the start": {func(r *head.Request, _ *head.Outcome, _ *head.Contents) {
+			r.Span = keyrange.Range{Start: "a", End: "d"}
+		}, true},
+		"below the watermark": {func(_ *head.Request, o *head.Outcome, _ *head.Contents) { o.Code = head.CodeBelowWatermark }, false},
+		"frozen head":         {func(_ *head.Request, _ *head.Outcome, h *head.Contents) { h.Phase = head.PhaseFrozen }, false},
+		"status has moved":    {func(_ *head.Request, _ *head.Outcome, h *head.Contents) { h.Keys.End = "c" }, false},
+		"span has moved":      {func(r *head.Request, _ *head.Outcome, _ *head.Contents) { r.Span.Start = "d" }, false},
+		"span is in the head": {func(r *head.Request, _ *head.Outcome, _ *head.Contents) { r.Span.End = "d" }, false},
+		"extrapolated base":   {func(r *head.Request, _ *head.Outcome, _ *head.Contents) { r.BaseRevision = 8 }, false},
+	} {
+		commit := &head.Request{Kind: head.KindCommit, BaseRevision: 7, RoutingKey: "c", Span: keyrange.Range{Start: "c", End: "e"}}
+		outcome, h := head.Outcome{Code: head.CodeWrongRange}, &head.Contents{Keys: keyrange.Range{Start: "b", End: "d"}, Revision: 7}
+		if test.change(commit, &outcome, h); isRefusedBySplit(commit, outcome, h) != test.expected {
+			t.Errorf("%s: isRefusedBySplit=%t, expected %t", name, !test.expected, test.expected)
 		}
 	}
 }

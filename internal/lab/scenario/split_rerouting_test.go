@@ -15,7 +15,7 @@ func (f *fleet) splitInOwner(owner *member, separator string) {
 	time.Sleep(20 * scenario.RoundTrip)
 }
 
-// The Commit reaches the parent, then the new head, which it exceeds. Its Abort and the next attempt follow.
+// The Commit reaches the parent, then the new head, which it exceeds. The next attempt follows.
 // The owners have current revisions throughout, but these are older than one round trip.
 func TestCommitDividedBySplitNeedsNoHeadGet(t *testing.T) {
 	runScenario(t, threePartitions, func(c *cluster) {
@@ -34,7 +34,7 @@ func TestCommitDividedBySplitNeedsNoHeadGet(t *testing.T) {
 		commit.releaseCalls()
 		_, err := call.waitForResult()
 		requireNoError(t, err)
-		caller.requireEvent("intents:aborted")
+		caller.requireEvent("retries:split")
 		for _, m := range f.members {
 			for _, match := range matchHeads {
 				requireEqual(t, "GETs of a head", len(m.GetRequests(match)), 0)
