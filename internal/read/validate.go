@@ -121,7 +121,7 @@ func (s *Session) runSecondPass(ctx context.Context) error {
 		return s.getChecker().checkPins(ctx, s.pins, s.requireAfterReads())
 	}
 	pins, freshness := s.planSecondPass()
-	if s.cut == nil && len(pins) > 0 && s.hasReadOnlyEarlierVersions() {
+	if s.cut == nil && len(pins) > 0 && s.hasReadOnlyEarlierVersions(ctx) {
 		return nil
 	}
 	return s.getChecker().checkPins(ctx, pins, freshness)
@@ -139,7 +139,7 @@ func (s *Session) planSecondPass() ([]*pin, partition.Freshness) {
 }
 
 func (s *Session) requireAfterReads() (freshness partition.Freshness) {
-	freshness.AcceptsLease = s.freshness.AcceptsLease
+	freshness.AcceptsLease, freshness.SharesCalls = s.freshness.AcceptsLease, s.freshness.SharesCalls
 	for _, p := range s.pins {
 		freshness.Sequence = max(freshness.Sequence, p.settledAt)
 	}

@@ -68,6 +68,9 @@ var watchMutations = []Mutation{
 	{"wait-blocks-after-failed-batch", scenarios, "TestWaitsAreDeferredAgainAfterTimeoutOfTheirBatch", []Edit{
 		{peerPackage + "/wait_reads.go", `return nil, overload.ErrShed`, `return nil, nil`},
 	}},
+	{"wait-skips-second-pass", scenarios, "TestWaitEndsOnNoStateThatNeverExisted", []Edit{
+		{"internal/read/unchanged.go", `return hasChanged || err != nil`, `return hasChanged && err != nil`},
+	}},
 	{"wait-keeps-its-slot", scenarios, "TestWaitsOnStalledPartitionBlockNoOthers", []Edit{
 		{"internal/engine/wait_step.go", `cancel(errPreempted)`, ``},
 	}},
