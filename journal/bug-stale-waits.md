@@ -78,7 +78,23 @@ The subscription of the range then reported a change without replacing the view 
 A read skips that second pass if all its results are older than its first request, but an absent key or a range never counted as old.
 
 **Fix.** A result without intents is at most as old as its revision. The notification has announced that revision, so the runs now share one confirmation of each head (`TestBurstOfWaitsOnTwoPartitionsEndsWithinTwoSeconds`).
-This does not help a wait that reads an absent key or a range in a head that changes all the time.
+
+That did not help a wait that reads an absent key or a range in a head that changes all the time. My first reproduction passed: without CPU time, the burst ended within one revision of the head.
+With 5 ms per closure it showed. A run of a wait now also skips the second pass if its keys have no version above the revision that preceded its first request, and a second pass shares its confirmation.
+
+| The last of 2,000 waits ends after its commit, in virtual time | Eight runs |
+| --- | --- |
+| Before | 1.2 to 4.2 s |
+| With the comparison of revisions | 0.5 to 1.0 s |
+| Also with shared second passes | 0.4 to 0.8 s |
+
+**Cost.** After a flush the comparison may load nodes. Plain read transactions omit it, because nobody shares those loads.
+**Tests.** `TestBurstOfWaitsOnBusyPartitionsEndsWithinTwoSeconds`, and `TestWaitEndsOnNoStateThatNeverExisted` with a mutation.
+
+## A sequential poll of hundreds of partitions
+
+A model-run test reported a first poll of 400 partitions that was 15 to 20 s late in store-only mode. A wait that has read 400 existing partitions ended within 0.4 s in virtual time, so I could not repeat that.
+But one read that covers many heads, as it does after splits, was validated head by head: 400 round trips. The parts are now read in parallel (`TestValidationOfSplitRangeReadsHeadsInParallel`).
 
 ## Open
 
