@@ -2,6 +2,7 @@
 
 **Open for the last 1 to 2%, and on a saturated store.** At `d717700d`, [real machines](full-load-of-version-0.6.md#the-third-run) answered 98.1%. No answer was wrong, and no commit was lost. Version 0.6 has [a larger mailbox with admission](mailbox-capacity.md), and
 [members no longer race a live owner](bug-isolated-members-race-owner.md). With those, real machines answered 65% in the first fault, which led to [less work for the owners](mailbox-owner-load.md) and [fewer unknown outcomes](bug-mailbox-commits-stay-in-doubt.md).
+[A later change](mailbox-overload.md) steadies the admission on a saturated store.
 The rest of this page describes version 0.5, whose full load answered 37% in the first fault below, and 68% and 22% in the second.
 
 **How it showed.** At a71eaea4, with 600 instances, 40 heads and 2 billion records on real machines:

@@ -21,3 +21,6 @@ which would stop the commits too. Each read also reserved the size of a head, ev
 **Open.** Reads are refused when the heads' real downloads exceed the budget. That needs a cheaper way to read through the store, such as the mailboxes that commits use, which was not attempted.
 
 **Tests.** `TestBurstOfReadsSharesOneReservationDuringPeerCut` has the burst that was an expected failure. `TestReadsAreAnsweredDuringPeerCut` is one with two heads of 900 kB: about 230 of its 400 reads are refused.
+
+**Reads through mailboxes, by estimate.** At full load, a member reads each head about three times per second. One call per member, head and second would double the 23,000 calls of the commits, and give each owner 2,000 reads per second with their nodes.
+The owners have no CPU time for that, so it would only help a small fleet. It is not built.

@@ -55,6 +55,15 @@ Each row adds to the one before it. The constants varied between the runs of a r
 
 With a base load of 30e6 and 0.5 cores, nothing is saturated. The median publish took 1,713 ms before, and 1,473 and 1,598 ms without the copies of PUTs.
 
+[The model of 600 members](mailbox-capacity.md#results) still misses 99%:
+
+| Code | Answered, % | Unknown, % |
+| --- | --- | --- |
+| Before | 98.5, 98.1, 99.8 | 0.04, 0.20, 0 |
+| Now | 97.5, 98.3, 97.8, and 84.1 in a run that merged two heads | 0, 0, 0.02, and 0.30 |
+
+Its median publish takes 2.2 s in those runs, so its store is close to saturation. Intermediate versions answered 98.0 to 99.7% without a merge.
+
 ## Wrong guesses
 
 - Holding a refusal for half of the remaining time, so that no retry is admitted, did not end the oscillation (54% against 51%). It would turn each short stall of a head into failures.

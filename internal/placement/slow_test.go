@@ -4,6 +4,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"github.com/nuvola-fleet/ledger/internal/lab/knownbug"
 )
 
 // Most members have one unit or none, so no move evens out the load.
@@ -138,5 +140,16 @@ func TestLagSampleCountsOnlyUnexplainedLatenessAsPause(t *testing.T) {
 		if waitTime := sample.GetWaitTime(); waitTime != expected {
 			t.Errorf("sample=%+v: waitTime=%v, expected %v", sample, waitTime, expected)
 		}
+	}
+}
+
+// The flushes of the head fall behind, so it grows and so does the lag of its owner. Each move stalls them for 2 s more.
+func TestOverloadedHeadStaysWithOwnerWhoseLagItRaises(t *testing.T) {
+	bug, f := knownbug.ExpectFailure(t, "overloaded-head-keeps-moving"), newFleetModel(1, 40, 6, 0)
+	for _, lag := range []time.Duration{3 * time.Millisecond, 9 * time.Millisecond, 27 * time.Millisecond} {
+		f.runRoundsWithLaggingOwner(10, lag)
+	}
+	if f.headMoveCount > 2 {
+		bug.Errorf("headMoveCount=%d in 30 s, expected at most 2", f.headMoveCount)
 	}
 }
