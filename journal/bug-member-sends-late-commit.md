@@ -14,7 +14,8 @@ go test ./internal/lab/bench -run 'TestVirtual$' -v -args -workload=fleet -peers
   -scale=0.4 -instances=100 -cores=0.5 -read-factor=0.1 -codec-time=20ns -profile=standard,object-limits -seed=3
 ```
 
-**Fix.** A median counts from its third sample, and the GETs stand in for PUTs that have none.
+**Fix.** In an overload, a median counts from its third sample, and the GETs stand in for PUTs that have none.
+The first version did so always. That refused calls of new instances which two tests interrupt by a deadline during a PUT, and all but one of the traced Commits had met an overload. The table is of that version.
 
 | One run each | Unknown outcomes before | After |
 | --- | --- | --- |
@@ -23,6 +24,6 @@ go test ./internal/lab/bench -run 'TestVirtual$' -v -args -workload=fleet -peers
 
 With slower owners, [splits still leave up to 6%](bug-split-leaves-commits-in-doubt.md). The fix has not run on real machines.
 
-**Cost.** A commit with less than a round trip to its deadline gets `ErrRetryable` in these instances too, although its PUT might have been fast enough.
+**Cost.** In an overload, a commit with less than six round trips to its deadline gets `ErrRetryable` in these instances too, although its PUT might have been fast enough.
 
-**Test.** `TestWriteEstimateOfInstanceWithFewRequestsIsOneRoundTrip`. `TestInterruptedCallReportsFailureThatUsedUpItsKey` had relied on the bug for a deadline during a PUT, and now delays the replies.
+**Test.** `TestOverloadedInstanceWithFewRequestsHasWriteEstimate`.

@@ -42,22 +42,25 @@ func TestWriteEstimateRecoversThroughGetsAfterProcessWasFrozen(t *testing.T) {
 }
 
 // A member that owns no head sends few GETs and hardly any PUT, and its Commits still take a round trip.
-func TestWriteEstimateOfInstanceWithFewRequestsIsOneRoundTrip(t *testing.T) {
+func TestOverloadedInstanceWithFewRequestsHasWriteEstimate(t *testing.T) {
 	const latency = 50 * time.Millisecond
-	for _, getCount := range []int{policy.MinGuessSampleCount, sampleWindow} {
-		for _, putCount := range []int{0, 1, policy.EstimateInterval - 1} {
-			client := newOfflineClient()
-			for range getCount {
-				client.getLatency.addSample(latency)
-			}
-			for range putCount {
-				client.putLatency.addSample(latency)
-			}
-			if estimate := client.EstimateWriteTime("object", false); estimate != latency {
-				t.Errorf("getCount=%d putCount=%d: estimate=%v, expected %v", getCount, putCount, estimate, latency)
+	synctest.Test(t, func(t *testing.T) {
+		for _, getCount := range []int{policy.MinGuessSampleCount, sampleWindow} {
+			for _, putCount := range []int{0, 1, policy.EstimateInterval - 1} {
+				client := newOfflineClient()
+				for range getCount {
+					client.getLatency.addSample(latency)
+				}
+				for range putCount {
+					client.putLatency.addSample(latency)
+				}
+				client.Overload.ReserveHandler(overload.PriorityRead, overload.MaxHandlerMemory) // Its refusal is an overload.
+				if estimate := client.EstimateWriteTime("object", false); estimate != 6*latency {
+					t.Errorf("getCount=%d putCount=%d: estimate=%v, expected %v", getCount, putCount, estimate, 6*latency)
+				}
 			}
 		}
-	}
+	})
 }
 
 func TestWriteEstimateOfMemberThatReachesOwnersStaysBelowUsualDeadlines(t *testing.T) {

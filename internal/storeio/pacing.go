@@ -28,9 +28,12 @@ func (c *Client) maySpeculate(name string) bool {
 
 // EstimateWriteTime returns the time below which the outcome of a write to name is unlikely to be known.
 func (c *Client) EstimateWriteTime(name string, isCombined bool) time.Duration {
-	// Refused writes add no samples, so the GETs must be able to correct an outdated median. A member that owns no head sends hardly any PUT.
-	roundTrip := min(c.getLatency.getMedian(), cmp.Or(c.putLatency.getMedian(), policy.MaxRoundTrip), policy.MaxRoundTrip)
-	estimate := policy.EstimateWriteTime(roundTrip, c.Overload.Objects.GetInterval(name), isCombined, c.Overload.HasMetOverload())
+	// Refused writes add no samples, so the GETs must be able to correct an outdated median.
+	roundTrip, isOverloaded := time.Duration(min(c.putLatency.median.Load(), c.getLatency.median.Load())), c.Overload.HasMetOverload()
+	if roundTrip == 0 && isOverloaded { // A member that owns no head sends hardly any PUT. Without an overload, a few samples justify no refusal.
+		roundTrip = min(c.getLatency.getMedian(), cmp.Or(c.putLatency.getMedian(), policy.MaxRoundTrip))
+	}
+	estimate := policy.EstimateWriteTime(min(roundTrip, policy.MaxRoundTrip), c.Overload.Objects.GetInterval(name), isCombined, isOverloaded)
 	if estimate = max(estimate, overload.GetLagTime(c.Overload.GetLag())); isCombined {
 		return estimate
 	}

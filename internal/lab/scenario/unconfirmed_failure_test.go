@@ -15,7 +15,7 @@ import (
 func TestInterruptedCallReportsFailureThatUsedUpItsKey(t *testing.T) {
 	for _, expectedClass := range []error{ledger.ErrClosed, ledger.ErrRetryable} {
 		unconfirmedCount := 0
-		for delay := time.Millisecond; delay < 10*scenario.RoundTrip; delay += scenario.RoundTrip / 4 {
+		for delay := time.Millisecond; delay < 8*scenario.RoundTrip; delay += scenario.RoundTrip / 4 {
 			runScenario(t, nil, func(c *cluster) {
 				c.operator.commitValues("a=taken")
 				caller := c.openInstance()
@@ -25,8 +25,6 @@ func TestInterruptedCallReportsFailureThatUsedUpItsKey(t *testing.T) {
 				if errors.Is(expectedClass, ledger.ErrClosed) {
 					callContext = c.t.Context()
 					context.AfterFunc(ctx, func() { _ = caller.Close(ctx) }) // The call's error shows the interruption.
-				} else { // A call sends no Commit that the usual round trip would leave unanswered at its deadline.
-					caller.DelayReplies(matchPut, scenario.RoundTrip)
 				}
 				_, err := caller.RunTransaction(callContext, insertValue("a", "1"), ledger.WithIdempotencyKey("key"))
 				time.Sleep(time.Minute)
