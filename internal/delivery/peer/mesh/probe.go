@@ -106,6 +106,16 @@ func (f *fitnessMonitor) selectRandomPeers(count int) (ids []MemberID) {
 	return ids
 }
 
+// selectResignedPeers returns up to count members that are down but reachable. They still serve probes.
+func (f *fitnessMonitor) selectResignedPeers(count int) (ids []MemberID) {
+	for id := range f.IterateOtherMembers() {
+		if len(ids) < count && f.getHealth(id) == placement.Down && !f.table.isUnreachable(id) {
+			ids = append(ids, id)
+		}
+	}
+	return ids
+}
+
 func (f *fitnessMonitor) requestProbe(ctx context.Context, id MemberID, slot uint64) error {
 	var e codec.Encoder
 	e.PutUint(slot)
@@ -115,11 +125,14 @@ func (f *fitnessMonitor) requestProbe(ctx context.Context, id MemberID, slot uin
 
 // requestProbes returns when the probes of most of a few random peers have succeeded. If the store
 // answers no request of this instance, those may share its outage, so it then asks further peers too.
+// Resigned ones are last. After two zones have lost the store in turn, only those reach it.
 func (f *fitnessMonitor) requestProbes(ctx context.Context, slot uint64) error {
 	ids := f.selectRandomPeers(maxFanOut)
+	requiredCount := max((min(len(ids), policy.ProbedPeerCount)+1)/2, 1)
+	ids = append(ids, f.selectResignedPeers(policy.ProbedPeerCount)...)
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	return f.waitForSuccesses(len(ids), max((min(len(ids), policy.ProbedPeerCount)+1)/2, 1), func(index int) error {
+	return f.waitForSuccesses(len(ids), requiredCount, func(index int) error {
 		if delay := placement.GetMaxStoreDelay(0, 0) * time.Duration(index/policy.ProbedPeerCount) / 2; delay > 0 &&
 			(background.SleepFor(ctx, delay) != nil || f.store.GetSilence() < placement.GetMaxStoreDelay(0, f.getLag())) {
 			return ErrUnavailable
