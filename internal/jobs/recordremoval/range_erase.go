@@ -59,17 +59,23 @@ func (r *RecordRange) eraseVersions(ctx context.Context, cutoff uint64, purge he
 	if err != nil {
 		return err
 	}
+	var aggregatePurges []head.Purge
 	if mayLackManifests, err := collector.wasErasedBeforeRestore(ctx); err != nil {
 		return err
 	} else if mayLackManifests {
 		for _, index := range indexes {
-			collector.unlistedIndexes[index.Stored.ID] = index
+			if index.Aggregate == nil {
+				collector.unlistedIndexes[index.Stored.ID] = index
+				continue
+			}
+			// A subtotal names no record. A purge that listed all of them would store the values of other records, which a concurrent erasure may have removed.
+			aggregatePurges = append(aggregatePurges, removal.NewKeyPurge(collector.timestamp, index.GetAllKeys(), index.GetAllKeys()))
 		}
 	}
 	for _, id := range slices.Sorted(maps.Keys(collector.unlistedIndexes)) {
 		index := collector.unlistedIndexes[id]
 		err := collector.visitValues(ctx, index.GetAllKeys(), func(entry tree.Entry) error {
-			if index.Aggregate != nil || r.Keys.ContainsKey(index.GetRecordKey(entry)) { // A subtotal names no record.
+			if r.Keys.ContainsKey(index.GetRecordKey(entry)) {
 				collector.addKeys(id, entry.Key)
 			}
 			return nil
@@ -93,7 +99,7 @@ func (r *RecordRange) eraseVersions(ctx context.Context, cutoff uint64, purge he
 	if err := collector.eraseDuplicates(ctx); err != nil {
 		return err
 	}
-	entryPurges := slices.Concat(collector.takePurges(), collector.listTrimmedIndexPurges(indexes), tombstonePurges)
+	entryPurges := slices.Concat(collector.takePurges(), collector.listTrimmedIndexPurges(indexes), tombstonePurges, aggregatePurges)
 	manifestPurge := purge
 	purge.MaxTimestamp, manifestPurge.Ranges = cutoff, keyrange.NewKeySet(collector.laterManifestKeys...)
 	recordPurges := append([]head.Purge{purge, manifestPurge}, otherPurges...)
