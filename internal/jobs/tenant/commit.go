@@ -4,9 +4,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strings"
 
 	"github.com/nuvola-fleet/ledger"
 	"github.com/nuvola-fleet/ledger/internal/catalog"
+	"github.com/nuvola-fleet/ledger/internal/format/tree"
 	"github.com/nuvola-fleet/ledger/internal/indexing"
 	"github.com/nuvola-fleet/ledger/internal/jobs"
 	"github.com/nuvola-fleet/ledger/internal/jobs/recordremoval"
@@ -14,6 +16,7 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/transfer"
 	"github.com/nuvola-fleet/ledger/internal/txn"
 	"github.com/nuvola-fleet/ledger/table/tabletype"
+	"github.com/nuvola-fleet/ledger/tuple"
 )
 
 // commitBatch commits groups in as many transactions as the values that they replace need.
@@ -100,7 +103,7 @@ func (w *ParentWriter) isChangeWritten(ctx context.Context, change *tableChange,
 		// The record of a commit stays, and replaces that of a failed call.
 		return txn.OutranksRecord(&change.Entry, &state.Stored), nil
 	case state.IsWritable():
-		return true, nil
+		return !w.replacesRenewal(change, &state.Stored), nil
 	}
 	switch isLease, err := w.isLeaseRecord(ctx, change); {
 	case isLease || err != nil:
@@ -111,18 +114,28 @@ func (w *ParentWriter) isChangeWritten(ctx context.Context, change *tableChange,
 	return false, fmt.Errorf("%w: versions of %s since the start of the job may be missing", ledger.ErrHistoryUnavailable, w.Parent.DescribeRecord(change.Key))
 }
 
+// renewalSuffix ends the key of the record that has the end of a lease. See table.LeaseTable.
+var renewalSuffix, _ = tuple.EncodeTuple(tuple.Tuple{true})
+
+// replacesRenewal reports whether change would give a lease an earlier end than its holder has been promised.
+func (w *ParentWriter) replacesRenewal(change *tableChange, stored *tree.Entry) bool {
+	return change.table != nil && !change.IsTombstone() && !stored.IsTombstone() && strings.HasSuffix(change.Key, renewalSuffix) && change.hasLeases(w.Catalog)
+}
+
+// hasLeases reports whether c marks the table of change as a lease table.
+func (change *tableChange) hasLeases(c *catalog.Catalog) bool {
+	stored := c.Tables[change.table.Name]
+	return stored != nil && stored.HasLeases
+}
+
 // isLeaseRecord reads the current catalog if necessary, because the writer of a later commit may have marked the table since the job's plan.
 func (w *ParentWriter) isLeaseRecord(ctx context.Context, change *tableChange) (bool, error) {
 	if change.table == nil {
 		return false, nil
 	}
-	hasLeases := func(c *catalog.Catalog) bool {
-		stored := c.Tables[change.table.Name]
-		return stored != nil && stored.HasLeases
-	}
-	if c := catalog.GetCatalogCache(w.Engine).Newest.Load(); c != nil && hasLeases(c) {
+	if c := catalog.GetCatalogCache(w.Engine).Newest.Load(); c != nil && change.hasLeases(c) {
 		return true, nil
 	}
 	c, err := catalog.LoadCatalog(ctx, w.Engine)
-	return err == nil && hasLeases(c), err
+	return err == nil && change.hasLeases(c), err
 }

@@ -59,3 +59,26 @@ func TestImportKeepsLeaseThatIsAcquiredDuringIt(t *testing.T) {
 		f.requireError(getError(leases.RenewLease(ctx, f.db, first)), table.ErrLeaseLost)
 	})
 }
+
+func TestTenantJobDoesNotShortenLease(t *testing.T) {
+	for _, kind := range []string{"restore", "import"} {
+		t.Run(kind, func(t *testing.T) {
+			runInDatabase(t, func(f *fixture) {
+				ctx := f.t.Context()
+				lease, err := leases.AcquireLease(ctx, f.db, "acme", "holder", time.Hour)
+				f.requireError(err, nil)
+				call := f.newRestore(f.putMembers(0, 1, "old"))
+				if kind == "import" {
+					call = f.newImport(f.exportParent())
+				}
+				f.putMembers(0, 1, "current")
+				time.Sleep(2 * time.Hour)
+				f.requireError(getError(leases.RenewLease(ctx, f.db, lease)), nil)
+				f.requireError(call(f.openInstance(nil), "job"), nil)
+				f.requireNames(map[string]int{"old": 1})
+				f.requireError(getError(leases.AcquireLease(ctx, f.db, "acme", "second", time.Hour)), table.ErrLeaseHeld)
+				f.requireError(getError(leases.RenewLease(ctx, f.db, lease)), nil)
+			})
+		})
+	}
+}

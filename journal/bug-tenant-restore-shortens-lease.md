@@ -1,0 +1,20 @@
+# A tenant's restore shortened a live lease
+
+**Found by** a model's reading of the code, and reproduced by the test below.
+
+**How it showed.** After a restore or an import, a lease that was older than the restored state kept its token, and a second holder acquired the key at once, an hour before its `ExpiresAt`.
+
+**Cause.** The job left the unchanged record of the acquisition, and replaced that of the renewal with its earlier value.
+
+**Fix.** A job never replaces one renewal with another. It still inserts and deletes them with their leases.
+
+**Not built.** A job still ends a lease that the restored state lacks, as an erasure does, and `CheckLease` then fails. Keeping that key unavailable until `ExpiresAt` needs the duration in each renewal, and would block a key whose holder can no longer release it.
+
+**Cost.** None. The job's report counts the kept record as changed.
+
+**Test.** `TestTenantJobDoesNotShortenLease` fails without the fix.
+
+## A related lead, refuted
+
+`writeRenewal` takes `min_expires_at` from the instance's time and not from the store's. That is [deliberate](bug-lease-passes-before-expires-at.md): the store's time is known only to a second.
+The instance's time follows the store's once its wall clock disagrees, and `TestNoHolderPrecedesExpiresAt` covers either clock at an offset of an hour.
