@@ -7,7 +7,7 @@
 **Cause.** In a restored or loaded database, the erasure of a record that an earlier erasure may have touched cannot rely on its manifests. A joined floor counts as such an erasure, and the simulation loads its database.
 The erasure then listed the key of every subtotal of the table in its purge, because a subtotal names no record. Those keys have the values of all tenants, and it could store them after their own erasure had ended.
 
-**Method.** A temporary check reported each stored head whose purges had a value after its erasure had purged the indexes. It matched in 10 of 254 seeds, always in a list of subtotals.
+**Method.** A temporary check reported each stored head whose purges had a value after its erasure had purged the indexes. It matched in 10 of 254 seeds, always in a list of subtotals. After the fix it matched in none of 300, which include those.
 
 **Wrong guesses.** A late request of a killed call, the cursor of a trim, a frozen head and the bounds of a start key. Each is removed or refused.
 

@@ -11,6 +11,8 @@ No run of the simulation has shown one again, before or after its fix, so the ca
 | `TestTenants` 31 | `EraseRecord` returned `ErrInvalidArgument`, for a timestamp that was 4 s in the future | [A backward step of the clock](bug-own-timestamp-is-in-future.md) |
 | `TestTenants` 1028, peers | A restore was refused with "this call would replace only commits that have followed its start" | [A start that the instance's clock dated](bug-timely-restore-is-refused.md) |
 
+A later failure with the same message had [another cause](bug-erasure-lists-other-subtotals.md). That concerns only aggregates, so it does not explain seed 1043.
+
 ### Runs
 
 To widen the window of the first failure, a temporary check searched every revision of the index heads for erased values, from the end of an erasure's sweep of the indexes.
