@@ -42,16 +42,28 @@ func (c *exportChain) findErasedCalls() (erasedCalls, error) {
 		sections = append(sections, next.section)
 		floors = floors.AddFloors(slices.DeleteFunc(slices.Clone(next.bounds.floors), func(floor head.HistoryFloor) bool { return floor.Removal != head.RemovalErased })...)
 	}
-	if len(c.erasedKeys)+len(floors) == 0 {
+	joined, trimmed := c.listReplacedFloors()
+	if len(c.erasedKeys)+len(floors)+len(joined) == 0 {
 		return nil, nil
 	}
-	calls := erasedCalls{}
-	for index, input := range sections[:len(c.increments)] {
+	if len(joined) == 0 {
+		sections = sections[:len(c.increments)]
+	}
+	// A joined floor also covers intact records, but its increment repeats those. absent has the records that no later export lists.
+	calls, absent := erasedCalls{}, erasedCalls{}
+	for index, input := range sections {
 		_, err := input.readRecords(c.wallTime, index > 0, func(record tree.Entry) error {
-			if !record.IsTombstone() && txn.IsRecordKey(record.Key) &&
-				record.Timestamp < max(c.erasedKeys[removal.ComputeKeyDigest(record.Key)], floors.GetErasureTimestamp(record.Key)) {
-				key := strings.Clone(record.Key)
-				calls[key] = append(calls[key], erasedResult{sha256.Sum256([]byte(record.Value)), record.Transaction})
+			if !txn.IsRecordKey(record.Key) {
+				return nil
+			}
+			if delete(absent, record.Key); record.IsTombstone() || index == len(c.increments) {
+				return nil
+			}
+			key, result := strings.Clone(record.Key), erasedResult{sha256.Sum256([]byte(record.Value)), record.Transaction}
+			if record.Timestamp < max(c.erasedKeys[removal.ComputeKeyDigest(key)], floors.GetErasureTimestamp(key)) {
+				calls[key] = append(calls[key], result)
+			} else if record.Timestamp < joined[index].GetErasureTimestamp(key) && trimmed[index].GetRemovalTimestamp(key, head.RemovalNone) < record.Timestamp {
+				absent[key] = []erasedResult{result}
 			}
 			return nil
 		})
@@ -59,7 +71,26 @@ func (c *exportChain) findErasedCalls() (erasedCalls, error) {
 			return nil, err
 		}
 	}
+	for key, results := range absent {
+		calls[key] = append(calls[key], results...)
+	}
 	return calls, nil
+}
+
+// listReplacedFloors returns the floors under which the increments from each index on replace all keys: the joined ones of erasures, and
+// those of retention policies. joined has only the indexes with such a floor.
+func (c *exportChain) listReplacedFloors() (joined, trimmed map[int]head.HistoryFloors) {
+	joined, trimmed = map[int]head.HistoryFloors{}, map[int]head.HistoryFloors{}
+	for index, next := range slices.Backward(c.increments) {
+		selectFloors := func(removal head.Removal) head.HistoryFloors {
+			return slices.DeleteFunc(slices.Clone(next.bounds.replaced), func(floor head.HistoryFloor) bool { return floor.Removal != removal })
+		}
+		if floors := joined[index+1].AddFloors(selectFloors(head.RemovalJoined)...); len(floors) > 0 {
+			joined[index] = floors
+		}
+		trimmed[index] = trimmed[index+1].AddFloors(selectFloors(head.RemovalTrimmed)...)
+	}
+	return joined, trimmed
 }
 
 // eraseCalls erases those of calls that the database had at the start of job. It may be repeated.

@@ -6,12 +6,14 @@ import (
 	"strings"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/nuvola-fleet/ledger"
 	"github.com/nuvola-fleet/ledger/admin"
 	"github.com/nuvola-fleet/ledger/internal/base/config"
 	"github.com/nuvola-fleet/ledger/internal/lab/jobtest"
 	"github.com/nuvola-fleet/ledger/internal/lab/knownbug"
+	"github.com/nuvola-fleet/ledger/ledgertest"
 	"github.com/nuvola-fleet/ledger/objectstore/memstore"
 )
 
@@ -61,23 +63,75 @@ func TestImportPassesOnErasureOfCallResult(t *testing.T) {
 	}
 }
 
+// runPrefixedCall returns the result of the call with prefix, which is result unless it is a replay.
+func runPrefixedCall(t *testing.T, db *ledger.DB, prefix, result string) string {
+	commit, err := db.RunTransaction(t.Context(), func(tx *ledger.Tx) error {
+		tx.SetResult([]byte(result))
+		return nil
+	}, ledger.WithIdempotencyKey("copied"), ledger.WithIdempotencyPrefix(prefix))
+	mustSucceed(t, err)
+	return string(commit.Result)
+}
+
+// expireCalls deletes and trims the idempotency records that are over an hour old.
+func expireCalls(t *testing.T, db *ledger.DB) {
+	mustSucceed(t, errors.Join(db.DeclareIdempotencyRetention(time.Hour), db.ApplyRetention(t.Context())))
+	time.Sleep(10 * time.Minute)
+	mustSucceed(t, db.ApplyRetention(t.Context()))
+}
+
+// The floor from "a/" to "z/" also covers a record that is intact, and one that has expired only in the source.
+func TestImportPassesOnErasureOfCallResultUnderJoinedFloor(t *testing.T) {
+	for _, hasHistory := range []bool{false, true} {
+		for _, hasExpiry := range []bool{false, true} {
+			synctest.Test(t, func(t *testing.T) {
+				ctx, store, database := t.Context(), memstore.NewStore(), ledgertest.NewDatabase(t)
+				database.EnableStoreTime()
+				source := openDatabase(t, database.GetStore(), func(c *config.Config) { c.MaxErasureFloorCount = 1 })
+				runPrefixedCall(t, source, "expired/", "kept")
+				time.Sleep(2 * time.Hour)
+				for prefix, result := range map[string]string{"a/": "secret-result", "intact/": "kept", "z/": "secret-result"} {
+					runPrefixedCall(t, source, prefix, result)
+				}
+				var export strings.Builder
+				report, err := admin.ExportRecords(ctx, source, &export, admin.ExportOptions{History: hasHistory})
+				mustSucceed(t, errors.Join(err, getError(importText(ctx, store, export.String()))))
+				for _, prefix := range []string{"a/", "z/"} {
+					mustSucceed(t, source.EraseRange(ctx, ledger.KeyRange{Prefix: prefix}, jobtest.WithNewID()))
+				}
+				if hasExpiry {
+					expireCalls(t, source)
+				}
+				increment := exportDatabase(t, source, admin.ExportOptions{History: hasHistory, Since: report.Timestamp})
+				options := admin.ImportOptions{JobID: "again", Overwrite: true, Increments: []io.ReadSeeker{strings.NewReader(increment)}}
+				mustSucceed(t, getError(admin.ImportRecords(ctx, store, strings.NewReader(export.String()), options)))
+				destination := openDatabase(t, store)
+				for _, prefix := range []string{"expired/", "intact/"} {
+					if result := runPrefixedCall(t, destination, prefix, "repeated"); result != "kept" {
+						t.Errorf("hasHistory=%t hasExpiry=%t prefix=%q result=%q, expected a replay", hasHistory, hasExpiry, prefix, result)
+					}
+				}
+				if !hasExpiry {
+					requireNoRemnant(t, store, "secret-result")
+				}
+			})
+		}
+	}
+}
+
 func TestImportPassesOnErasureOfCallResultWithoutExactFloor(t *testing.T) {
-	for name, isIncrement := range map[string]bool{"full export": false, "joined floor": true} {
+	for name, isIncrement := range map[string]bool{"full export": false, "joined floor and expiry": true} {
 		t.Run(name, func(t *testing.T) {
 			bug := knownbug.ExpectFailure(t, "import-keeps-erased-call")
 			synctest.Test(t, func(t *testing.T) {
 				ctx, store, prefixes := t.Context(), memstore.NewStore(), []string{"first/", "second/"}
-				source := openDatabase(t, memstore.NewStore(), func(c *config.Config) { c.MaxErasureFloorCount = 1 })
-				runCall := func(db *ledger.DB, prefix, result string) string {
-					commit, err := db.RunTransaction(ctx, func(tx *ledger.Tx) error {
-						tx.SetResult([]byte(result))
-						return nil
-					}, ledger.WithIdempotencyKey("copied"), ledger.WithIdempotencyPrefix(prefix))
-					mustSucceed(t, err)
-					return string(commit.Result)
-				}
+				database := ledgertest.NewDatabase(t)
+				database.EnableStoreTime()
+				source := openDatabase(t, database.GetStore(), func(c *config.Config) { c.MaxErasureFloorCount = 1 })
+				runPrefixedCall(t, source, "expired/", "")
+				time.Sleep(2 * time.Hour)
 				for _, prefix := range prefixes {
-					runCall(source, prefix, "secret-result")
+					runPrefixedCall(t, source, prefix, "secret-result")
 				}
 				var export strings.Builder
 				report, err := admin.ExportRecords(ctx, source, &export, admin.ExportOptions{})
@@ -85,6 +139,7 @@ func TestImportPassesOnErasureOfCallResultWithoutExactFloor(t *testing.T) {
 				for _, prefix := range prefixes {
 					mustSucceed(t, source.EraseRange(ctx, ledger.KeyRange{Prefix: prefix}, jobtest.WithNewID()))
 				}
+				expireCalls(t, source)
 				input, options := export.String(), admin.ImportOptions{JobID: "again", Overwrite: true}
 				if isIncrement {
 					options.Increments = []io.ReadSeeker{strings.NewReader(exportDatabase(t, source, admin.ExportOptions{Since: report.Timestamp}))}
@@ -92,7 +147,7 @@ func TestImportPassesOnErasureOfCallResultWithoutExactFloor(t *testing.T) {
 					input = exportDatabase(t, source, admin.ExportOptions{})
 				}
 				mustSucceed(t, getError(admin.ImportRecords(ctx, store, strings.NewReader(input), options)))
-				if result := runCall(openDatabase(t, store), prefixes[0], "repeated"); result != "repeated" {
+				if result := runPrefixedCall(t, openDatabase(t, store), prefixes[0], "repeated"); result != "repeated" {
 					bug.Errorf("result=%q, expected no replay of the erased call", result)
 				}
 			})

@@ -14,8 +14,15 @@
 
 **Test.** `TestImportPassesOnErasureOfCallResult` failed before the fix.
 
+## Under a joined floor
+
+Above 256 erased ranges, a partition joins their floors, and the result also covers intact records. The increment repeats all keys under such a floor, so a record that it omits is gone in the source.
+The import erases its copy, unless a later export lists a deletion of it, or a trim may have removed it: a record that has only expired in the source may be within the destination's
+retention, and its call would commit twice. `TestImportPassesOnErasureOfCallResultUnderJoinedFloor` fails without this rule, and also without that exception.
+
+The import then also reads the last increment once more, and holds the keys of the records under joined floors until an increment repeats them.
+
 ## What is open
 
-A joined floor does not tell an erased record from a trimmed one, and a full export alone does not have the erased value. Those records stay.
-Erasing every imported record that the source lacks under such a floor was rejected by reasoning, and not built: a record that has only expired there may be within
-the destination's retention, and its call would commit twice. `TestImportPassesOnErasureOfCallResultWithoutExactFloor` is expected to fail.
+An increment gives the floor of a trim, and not the age of what it has removed. So with a retention policy for idempotency records, the exception covers most erased ones too.
+A full export alone does not have the erased value, and passes on no removal of any key. `TestImportPassesOnErasureOfCallResultWithoutExactFloor` is expected to fail for both.
