@@ -6,10 +6,12 @@
 
 **Cause.** A regression. To find unknown fields inside a type with `UnmarshalJSON`, the codec required each stored member in the round trip, by its exact name, unless it was one of four zero literals.
 
-**Fix.** Names match in any letter case, as in `encoding/json`. For a text that the round trip lacks, the codec decodes the value again with an array in its place. A type that refuses that reads the member.
+**Fix.** Names match in any letter case, as in `encoding/json`. For a text that the round trip lacks, the codec decodes the value again with an array in its place. A type reads the member if it refuses that, and accepts the array under an unknown name.
+
+**Wrong guess.** That the refusal alone proves it. An independent test lost a field through a type that decodes into `map[string]string`, and so refuses an array under any name. Such a type still cannot read a zero text that it omits.
 
 **Rejected.** Removing the check lets an older release drop a newer one's field again. Finding the field by reflection does not work inside `UnmarshalJSON`, which is the case that needs the check.
 
-**Cost.** One more decoding for each omitted zero text, until the record's next put.
+**Cost.** Two more decodings for each omitted zero text, until the record's next put.
 
-**Test.** `TestEncryptingCodecRefusesFieldInsideOwnDecoder` has three more cases, two of which fail without the fix.
+**Test.** `TestEncryptingCodecRefusesFieldInsideOwnDecoder` has four more cases. Two fail without the fix, and one with its first version.

@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 
@@ -64,17 +65,14 @@ func hasAllMembers(known, stored any, isRefused func() bool) bool {
 	switch stored := stored.(type) {
 	case map[string]any:
 		members, _ := known.(map[string]any)
-		for name, member := range stored {
+		for name, member := range maps.Clone(stored) {
 			knownMember := members[name]
 			if knownMember == nil {
 				knownMember = findMember(members, name)
 			}
 			isKnown := hasAllMembers(knownMember, member, isRefused)
 			if _, isText := member.(string); isText && !isKnown {
-				// It may be the text of an omitted zero, such as a time. The type reads it if it refuses another kind of value there.
-				stored[name] = []any{true}
-				isKnown = isRefused()
-				stored[name] = member
+				isKnown = readsMember(stored, name, isRefused) // It may be the text of an omitted zero, such as a time.
 			}
 			if !isKnown {
 				return false
@@ -86,6 +84,16 @@ func hasAllMembers(known, stored any, isRefused func() bool) bool {
 		return slices.EqualFunc(elements, stored, func(known, stored any) bool { return hasAllMembers(known, stored, isRefused) })
 	}
 	return known != nil || slices.Contains([]any{nil, false, json.Number("0"), ""}, stored)
+}
+
+// readsMember reports whether the type refuses an array in place of a member, and accepts it under an unknown name.
+func readsMember(object map[string]any, name string, isRefused func() bool) bool {
+	member, unknownName := object[name], name+"\x00"
+	object[name] = []any{true}
+	isRead := isRefused()
+	object[unknownName], object[name] = object[name], member
+	defer delete(object, unknownName)
+	return isRead && !isRefused()
 }
 
 func findMember(members map[string]any, name string) any {

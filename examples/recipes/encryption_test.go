@@ -25,6 +25,16 @@ func (e *endpoint) UnmarshalJSON(data []byte) error {
 	return json.Unmarshal(data, (*fields)(e))
 }
 
+// hostOptions refuses an array under any name.
+type hostOptions struct{ Host string }
+
+func (o *hostOptions) UnmarshalJSON(data []byte) error {
+	var members map[string]string
+	err := json.Unmarshal(data, &members)
+	o.Host = members["Host"]
+	return err
+}
+
 func TestEncryptingCodecRefusesFieldInsideOwnDecoder(t *testing.T) {
 	block, err := aes.NewCipher(make([]byte, 32))
 	if err != nil {
@@ -46,5 +56,9 @@ func TestEncryptingCodecRefusesFieldInsideOwnDecoder(t *testing.T) {
 		if _, err := (recipes.EncryptingCodec[[]endpoint]{Keys: keys}).DecodeValue(data); (err != nil) != isRefused {
 			t.Errorf("stored=%s err=%v, expected isRefused=%t", stored, err, isRefused)
 		}
+	}
+	data, err := recipes.EncryptingCodec[json.RawMessage]{Keys: keys}.EncodeValue(json.RawMessage(`{"Host":"h","ClientKey":"k"}`))
+	if _, decodeErr := (recipes.EncryptingCodec[hostOptions]{Keys: keys}).DecodeValue(data); err != nil || decodeErr == nil {
+		t.Errorf("err=%v decodeErr=%v, expected a refusal of ClientKey", err, decodeErr)
 	}
 }
