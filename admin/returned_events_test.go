@@ -10,6 +10,7 @@ import (
 
 	"github.com/nuvola-fleet/ledger"
 	"github.com/nuvola-fleet/ledger/admin"
+	"github.com/nuvola-fleet/ledger/internal/lab/jobtest"
 	"github.com/nuvola-fleet/ledger/ledgertest"
 )
 
@@ -93,5 +94,38 @@ func TestImportOfEventsThatNoConsumerHasPassedRefusesNoPosition(t *testing.T) {
 				t.Errorf("index=%d: eventCount=%d err=%v, expected %d", index, len(events), err, len(keys)-index-1)
 			}
 		}
+	})
+}
+
+func TestConsumerIsRefusedAfterImportReturnsEventBelowErasedRange(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		database := ledgertest.NewDatabase(t)
+		db := database.OpenInstance().DB
+		keys := []string{appendEvent(t, db), appendEvent(t, db), appendEvent(t, db)}
+		mustSucceed(t, db.EraseRange(t.Context(), ledger.KeyRange{Start: keys[1], End: keys[2]}, jobtest.WithNewID()))
+		export := exportDatabase(t, db, admin.ExportOptions{})
+		commitWrites(t, db, func(tx *ledger.Tx) { tx.DeleteValue(keys[0]) })
+		position := appendEvent(t, db)
+		mustSucceed(t, importFiles(t.Context(), database.GetStore(), admin.ImportOptions{Overwrite: true}, export))
+		if _, err := db.GetRange(t.Context(), ledger.Query{Prefix: "log/", After: position}); !errors.Is(err, ledger.ErrHistoryUnavailable) {
+			t.Errorf("err=%v, expected ErrHistoryUnavailable", err)
+		}
+	})
+}
+
+func TestImportReturnsEventAgainAfterErasureOfLaterEvent(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		database := ledgertest.NewDatabase(t)
+		db := database.OpenInstance().DB
+		first, second := appendEvent(t, db), appendEvent(t, db)
+		returnFirstEvent := func(jobID string) {
+			export := exportDatabase(t, db, admin.ExportOptions{})
+			commitWrites(t, db, func(tx *ledger.Tx) { tx.DeleteValue(first) })
+			mustSucceed(t, importFiles(t.Context(), database.GetStore(), admin.ImportOptions{JobID: jobID}, export))
+			mustSucceed(t, getError(db.GetValue(t.Context(), first)))
+		}
+		returnFirstEvent("before")
+		mustSucceed(t, db.EraseKey(t.Context(), second, jobtest.WithNewID()))
+		returnFirstEvent("after")
 	})
 }

@@ -34,15 +34,19 @@ That replaces the exemption of a job's own events, which had let a consumer thro
 | --- | --- |
 | A trim may have removed that event | The stream still has one deletion. The marker then starts at the returned event |
 | A copy without history lacks the deleted position | Every marker above it applies |
-| An import has stored a gap above the absent events | No marker, as for an expiry |
+| An erasure has removed an event that had a value then | The marker starts at the returned event |
 
 **Wrong guesses.** That every marker may refuse a position without a value: `TestRestoreUndoesImportedExpiry` failed. And that the deletion which a trim keeps is below its floor: a second deletion of an absent key is above it.
 The model found that in 6 of 1,500 seeds, and 3,000 pass now.
 
-**Tests.** `TestConsumerIsRefusedAfterImportReturnsDeletedAppendThatItHasPassed`, the model `TestConsumerMissesNoEventThatImportReturns`, and `TestImportOfEventsThatNoConsumerHasPassedRefusesNoPosition`.
+An independent test then found two regressions. The first version wrote no marker if a gap lay above the absent event, to spare the consumers of a canceled import. But a consumer that starts
+after that gap has passed the event, and has the same position as one that has read it. The exemption is gone. `TestCancellationReturnsEventsThatImportListsAsExpired` had required it, and so the miss; it now requires the refusal.
+And the search for the visible event read an earlier state, which failed every later job once an event of that state had been erased.
+
+**Tests.** `TestConsumerIsRefusedAfterImportReturnsEventBelowErasedRange`, `TestImportReturnsEventAgainAfterErasureOfLaterEvent`, `TestConsumerIsRefusedAfterImportReturnsDeletedAppendThatItHasPassed`, the model `TestConsumerMissesNoEventThatImportReturns`, and `TestImportOfEventsThatNoConsumerHasPassedRefusesNoPosition`.
 
 **Cost.** A consumer that read the event before its deletion has the same position, and is refused too. So are all consumers after the return of a stream that was deleted in several transactions, as by a cancellation, or was deleted and trimmed.
 A log's consumer starts again once. [Raw positions below the marker stay refused](bug-raw-append-before-import-is-refused.md), now in those cases too.
 An import that returns 80,000 deleted events took 7.4 and 7.8 s of CPU time, after one deletion and after 80. Before, it took 7.3 and 9.5 s (one run each).
 
-**What no database can know.** A copy of a state from before the deletion, or a tenant's export of one, has no trace of it. A consumer that moves there has missed an event that was deleted, which the guarantee has always excluded.
+**What no database can know.** A copy of a state from before the deletion, or a tenant's export of one, has no trace of it, and neither has a raw stream after the erasure of its whole range. A consumer there has missed an event that was deleted, which the guarantee has always excluded.

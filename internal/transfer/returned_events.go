@@ -3,11 +3,13 @@ package transfer
 import (
 	"cmp"
 	"context"
+	"errors"
 	"maps"
 	"slices"
 	"sync"
 
 	"github.com/nuvola-fleet/ledger/internal/base/background"
+	"github.com/nuvola-fleet/ledger/internal/base/failure"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
 	"github.com/nuvola-fleet/ledger/internal/format/streams"
@@ -81,7 +83,7 @@ func (h eventHistory) findPassedPositions(ctx context.Context, span keyrange.Ran
 		return nil, err
 	}
 	var mutex sync.Mutex
-	firstPositions, lastPositions := map[absence]string{}, map[absence]string{}
+	firstPositions := map[absence]string{}
 	err = background.RunParallel(ctx, len(positions), func(ctx context.Context, index int) (err error) {
 		absences := []absence{{prefix: streams.GetPrefix(positions[index]), endTimestamp: h.timestamp + 1}}
 		if hasVersion {
@@ -91,7 +93,6 @@ func (h eventHistory) findPassedPositions(ctx context.Context, span keyrange.Ran
 		defer mutex.Unlock()
 		for _, period := range absences {
 			firstPositions[period] = min(cmp.Or(firstPositions[period], positions[index]), positions[index])
-			lastPositions[period] = max(lastPositions[period], positions[index])
 		}
 		return err
 	})
@@ -103,15 +104,7 @@ func (h eventHistory) findPassedPositions(ctx context.Context, span keyrange.Ran
 		return cmp.Or(cmp.Compare(firstPositions[first], firstPositions[second]), cmp.Compare(first.startTimestamp, second.startTimestamp))
 	})
 	passed, err := background.MapParallel(ctx, len(absences), func(ctx context.Context, index int) (string, error) {
-		period := absences[index]
-		visible, err := h.findVisibleEvent(ctx, firstPositions[period], period)
-		if err != nil || visible == "" {
-			return "", err
-		}
-		if hasGap, err := h.hasGap(ctx, keyrange.Range{Start: lastPositions[period], End: visible}, period); err != nil || hasGap {
-			return "", err
-		}
-		return visible, nil
+		return h.findVisibleEvent(ctx, firstPositions[absences[index]], absences[index])
 	})
 	passed = slices.DeleteFunc(passed, func(position string) bool { return position == "" })
 	slices.SortFunc(passed, func(first, second string) int {
@@ -146,7 +139,7 @@ func (h eventHistory) listAbsences(ctx context.Context, position string) (absenc
 	return absences, err
 }
 
-// findVisibleEvent returns the first event after position that had a value during period, or "". It returns position if a trim may have removed that event.
+// findVisibleEvent returns the first event after position that had a value during period, or "". It returns position if a trim or an erasure may have removed that event.
 func (h eventHistory) findVisibleEvent(ctx context.Context, position string, period absence) (visible string, _ error) {
 	keys := keyrange.Range{Start: keyrange.ForKey(position).End, End: streams.GetKeys(period.prefix).End}
 	selectEvent := func(version tree.Entry) (continues bool) {
@@ -170,23 +163,10 @@ func (h eventHistory) findVisibleEvent(ctx context.Context, position string, per
 	}
 	keys.Start = position // It had no value then. A scan that starts after it would be checked like that of a consumer.
 	err = h.reader.ScanEntries(ctx, read.Scan{Keys: keys, OmitsValues: true}, read.Options{AsOf: read.NewSnapshot(period.endTimestamp - 1)}, selectEvent)
-	return visible, err
-}
-
-// hasGap reports whether keys had a gap throughout period. An import stores one before it deletes the events that have expired in its source.
-func (h eventHistory) hasGap(ctx context.Context, keys keyrange.Range, period absence) (bool, error) {
-	if period.startTimestamp == 0 {
-		return false, nil
+	if errors.Is(err, failure.ErrHistoryUnavailable) {
+		return position, nil
 	}
-	var summary streams.Summary
-	_, err := h.reader.ScanVersions(ctx, keys, period.endTimestamp-1, func(version tree.Entry) bool {
-		if _, isReturnMarker := streams.ParseReturnMarkerKey(version.Key); !isReturnMarker && streams.GetPrefix(version.Key) == period.prefix {
-			summary.AddVersion(version)
-		}
-		return true
-	})
-	summary.FinishKey()
-	return summary.Gap != "" && summary.GapTimestamp <= period.startTimestamp, err
+	return visible, err
 }
 
 // hasTrimmedEvents reports whether a trim may have removed an event after position that had a value during period. A trim keeps one deletion of each stream.

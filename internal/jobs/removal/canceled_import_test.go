@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"regexp"
 	"strings"
 	"testing"
 	"time"
@@ -12,6 +13,7 @@ import (
 	"github.com/nuvola-fleet/ledger/admin"
 	"github.com/nuvola-fleet/ledger/internal/lab/jobtest"
 	"github.com/nuvola-fleet/ledger/table"
+	"github.com/nuvola-fleet/ledger/tuple"
 )
 
 // cancelStalledJob requires that the job "stalled" is the only listed one, and cancels it.
@@ -286,8 +288,14 @@ func TestCancellationReturnsEventsThatImportListsAsExpired(t *testing.T) {
 			return getError(d.importParent("acme", export, table.ImportOptions{JobID: "stalled", Overwrite: true, Tables: tables}))
 		})
 		d.requireError(d.listEventsAfter(all[0].Position), ledger.ErrHistoryUnavailable)
+		// A consumer that starts now reads only the last two events.
+		if listed, err := events.LoadRange(t.Context(), d.db, table.Query{Prefix: tuple.Tuple{"acme"}}); err != nil || len(listed) != 2 {
+			t.Fatalf("eventCount=%d err=%v, expected 2", len(listed), err)
+		}
 		d.cancelStalledJob(0)
-		d.requireRefusedPositions(all, 0)
-		d.requireParent("acme", completeExport)
+		d.requireRefusedPositions(all[:3], 0)
+		d.requireRefusedPositions(all[3:], 2)
+		withoutMarker := regexp.MustCompile(`.*"expired":\[\["[^"]*","ffffffff.*\n`).ReplaceAllString(d.exportParent("acme", table.ExportOptions{}), "")
+		importIntoNewDatabase(t, withoutMarker).requireParent("acme", completeExport)
 	})
 }
