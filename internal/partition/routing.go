@@ -178,6 +178,9 @@ func (m *Manager) StartReload(start string) {
 		ctx, cancel := context.WithTimeout(ctx, policy.RoundTimeout)
 		defer cancel()
 		_, err := m.LoadHeadByStart(ctx, start)
+		if errors.Is(err, failure.ErrCorrupt) || errors.Is(err, failure.ErrNewerFormat) {
+			m.Writers.NoticeUnreadableHead(start)
+		}
 		m.Telemetry.ReportFailure(ctx, "reload head", err)
 	})
 }

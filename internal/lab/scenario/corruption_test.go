@@ -15,6 +15,7 @@ import (
 	"github.com/nuvola-fleet/ledger"
 	"github.com/nuvola-fleet/ledger/internal/base/config"
 	"github.com/nuvola-fleet/ledger/internal/format/codec"
+	"github.com/nuvola-fleet/ledger/internal/lab/scenario"
 	"github.com/nuvola-fleet/ledger/objectstore"
 	"github.com/nuvola-fleet/ledger/objectstore/memstore"
 )
@@ -208,6 +209,31 @@ func TestWriterDoesNotOverwriteHeadThatWasDamagedAfterItsRead(t *testing.T) {
 		_, err := paused.resumeFlip().waitForResult()
 		requireErrorIs(c.t, err, ledger.ErrCorrupt)
 		requireEqual(c.t, "body", string(c.readAllObjects()[name]), "damaged")
+	})
+}
+
+// The sender of a posted request sends no PUT of the head, so only its background reloads see the damage.
+func TestSenderOfPostedRequestReportsDamagedHead(t *testing.T) {
+	runInBothFormats(t, func(c *cluster, matchSlot scenario.Matcher) {
+		f, sender := c.openFleet(3), c.openInstance(ledger.WithoutCombinerRole())
+		stopLoops := c.startClosedLoops(f.members, 3, incrementValues("a"))
+		time.Sleep(2 * time.Second)
+		sender.commitTransaction(incrementValues("a"))
+		posting := sender.SuspendRequests(func(request scenario.Request) bool { return request.Method == scenario.MethodPut && matchSlot(request) })
+		posted := sender.startTransaction(incrementValues("a"))
+		c.waitForMatch(posting)
+		stopLoops()
+		for _, m := range f.members {
+			m.killProcess()
+		}
+		c.overwriteObject(c.getHeadName("a"), []byte("damaged"))
+		posting.ReleaseRequests()
+		damagedAt := time.Now()
+		_, err := posted.waitForResult()
+		requireErrorIs(c.t, err, ledger.ErrCorrupt)
+		if duration := time.Since(damagedAt); duration > 10*time.Second {
+			c.t.Errorf("duration=%v, expected at most 10s", duration)
+		}
 	})
 }
 

@@ -2,7 +2,6 @@ package scenario_test
 
 import (
 	"errors"
-	"slices"
 	"strconv"
 	"strings"
 	"testing"
@@ -232,7 +231,13 @@ func TestOperationsOnOneKeyStayTogetherAcrossSplit(t *testing.T) {
 		writer := c.openInstance()
 		writer.requireValues("b=" + absent)
 		load, hedges := writer.suspendFirstReply(c.matchHead(scenario.MethodGet, "b"))
-		adds := writer.startTransaction(incrementValues(slices.Repeat([]string{"b"}, addCount)...))
+		adds := writer.startTransaction(func(tx *ledger.Tx) error {
+			for range addCount / 2 { // Adds of one sign would become one operation.
+				tx.AddValue("b", 3)
+				tx.AddValue("b", -1)
+			}
+			return nil
+		})
 		c.waitForMatch(load)
 		c.splitAt("b")
 		hedges.StopMatching()

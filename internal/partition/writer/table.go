@@ -107,6 +107,13 @@ func (t *Table) NoticeView(view *delivery.View) {
 	}
 }
 
+// NoticeUnreadableHead ends the waits of the requests to the head at start for a later revision, unless another GET can decode one.
+func (t *Table) NoticeUnreadableHead(start string) {
+	if w := t.findWriter(start); w != nil {
+		w.sendEvent(w.machine.NoticeUnreadableHead)
+	}
+}
+
 // WakeQueues starts the next round of every writer that is waiting.
 func (t *Table) WakeQueues() {
 	for _, w := range t.listWriters() {

@@ -13,6 +13,7 @@ import (
 	"errors"
 	"fmt"
 	"log"
+	"log/slog"
 	"math/rand/v2"
 	"net"
 	"os"
@@ -44,10 +45,24 @@ type recorder struct {
 	mutex        sync.Mutex
 	CommitCount  int
 	WrittenHeads map[string]bool
-	// IsFenced means that an operation has returned ErrNewerFormat. Tokens has those of its unknown outcomes.
+	// IsFenced means that an operation has returned ErrNewerFormat, or has ended for errUnreadableHead. Tokens has those of its unknown outcomes.
 	IsFenced          bool
 	Tokens            []string
 	MaxCommitDuration time.Duration
+	// cancelOperations ends the current call of runOperations.
+	cancelOperations context.CancelCauseFunc
+}
+
+// errUnreadableHead ends the operations of an earlier release. If it has posted a request to an owner
+// when the upgrade is finalized, it waits for the result until the deadline, and only logs the format.
+var errUnreadableHead = errors.New("a background reload has found a head in a newer format")
+
+// Write receives the log of an earlier release.
+func (r *recorder) Write(line []byte) (int, error) {
+	if text := string(line); strings.Contains(text, "reload head") && strings.Contains(text, ledger.ErrNewerFormat.Error()) {
+		r.updateState(func() { r.cancelOperations(errUnreadableHead) })
+	}
+	return os.Stderr.Write(line)
 }
 
 func (r *recorder) PutObject(ctx context.Context, name string, body []byte, expected objectstore.ETag) (objectstore.ETag, error) {
@@ -99,7 +114,10 @@ func main() {
 		exitOnError(err)
 		options = append(options, ledger.WithPeers(listener, ""))
 	}
-	r := &recorder{Store: store, WrittenHeads: map[string]bool{}}
+	r := &recorder{Store: store, WrittenHeads: map[string]bool{}, cancelOperations: func(error) {}}
+	if isReleased == "true" {
+		options = append(options, ledger.WithLogger(slog.New(slog.NewTextHandler(r, nil))))
+	}
 	db, err := ledger.OpenDatabase(context.Background(), r, options...)
 	exitOnError(err)
 	input, endInput := context.WithCancel(context.Background())
@@ -110,11 +128,15 @@ func main() {
 		}
 	}()
 	for ; input.Err() == nil; time.Sleep(20 * time.Millisecond) {
-		if err := r.runOperations(db); errors.Is(err, ledger.ErrNewerFormat) {
+		ctx, cancel := context.WithCancelCause(context.Background())
+		r.updateState(func() { r.cancelOperations = cancel })
+		err := r.runOperations(ctx, db)
+		if errors.Is(err, ledger.ErrNewerFormat) || errors.Is(err, context.Canceled) && errors.Is(context.Cause(ctx), errUnreadableHead) {
 			r.recordFence(err)
 		} else {
 			exitOnError(err)
 		}
+		cancel(nil)
 	}
 	exitOnError(db.Close(context.Background()))
 	r.printReport()
@@ -130,8 +152,8 @@ func (r *recorder) recordFence(err error) {
 }
 
 // runOperations commits one transfer, for which a wait is pending, and checks the sum.
-func (r *recorder) runOperations(db *ledger.DB) error {
-	ctx, cancel := context.WithTimeout(context.Background(), operationTimeout)
+func (r *recorder) runOperations(ctx context.Context, db *ledger.DB) error {
+	ctx, cancel := context.WithTimeout(ctx, operationTimeout)
 	defer cancel()
 	key, waited := fmt.Sprint("transfer/", rand.Uint64()), make(chan error, 1)
 	go func() {

@@ -142,6 +142,8 @@ type busyPeriod struct {
 	hasPosted bool
 	// hasPutTimedOut lasts until the store answers a GET. Another PUT would only put more requests in doubt.
 	hasPutTimedOut bool
+	// isHeadUnreadable lasts until a LoadHead has ended, whose failure reaches the requests.
+	isHeadUnreadable bool
 	// forwarded has the forwarded writes in queue.
 	forwarded tenantQueues
 	// buildTime is the duration of the last Build that had a revision to store.
@@ -263,8 +265,14 @@ func (m *Machine) EndForward(now time.Time, declined []*delivery.Pending) Action
 
 // EndLoadHead ends a LoadHead. NoticeView has reported its result.
 func (m *Machine) EndLoadHead(now time.Time, err error) Action {
-	m.hasPutTimedOut = m.hasPutTimedOut && err != nil
+	m.hasPutTimedOut, m.isHeadUnreadable = m.hasPutTimedOut && err != nil, false
 	return m.endRound(now, err)
+}
+
+// NoticeUnreadableHead reports that a ReloadHead has found a revision that this instance cannot decode.
+func (m *Machine) NoticeUnreadableHead() {
+	m.isHeadUnreadable = true
+	m.requestRound()
 }
 
 // EndPost ends a Post.
@@ -306,7 +314,7 @@ func (m *Machine) beginRound(now time.Time) Action {
 // processLocally runs the stages that work on a stored revision.
 func (m *Machine) processLocally(now time.Time, requests []*delivery.Pending) Action {
 	view := m.roundView
-	if view == nil || m.hasPutTimedOut {
+	if view == nil || m.hasPutTimedOut || m.isHeadUnreadable {
 		return LoadHead{}
 	}
 	m.detectStarvation(view, requests)
