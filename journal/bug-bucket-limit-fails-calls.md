@@ -82,5 +82,36 @@ In the expected failure, which starts cold, polls rise from 63–67% (3 runs) to
 
 **The reads still miss 99%.** Without the limit, the model's reads and commits load about 800 nodes per second, and the limit is 630 GETs. Polls of the roster, the table writers, the activity viewers and the mailboxes take about 80 of those.
 
-`TestUrgentGetConfirmsPutWithLostReplyDespiteRefusals`, `TestFetchWithMostWaitersIsFirstAndLoadedObjectReleasesItsWaiters`, `TestCommitLoadsNodeDespiteRefusalsAndReleasesWaitingRead`,
+## What the reads need
+
+The third run on real machines, per second. The first column has the 6 s before the limit of 5,500, and the second its last 10 s.
+
+| | No limit | Limit |
+| --- | --- | --- |
+| GETs sent | 14,960 | 6,350 |
+| Refused requests | 5 | 1,950 |
+| Nodes | 4,810 | 3,160 |
+| Other admitted GETs: heads, the roster and mailboxes | 10,150 | 1,250 |
+| Failed reads, of about 80,000 | 0 | 1,940: 660 polls, 530 listings, 490 history reads and 260 lookups |
+
+- **Each missing node fails about one read.** The fleet lacks 1,650 nodes, and a history read needs an uncached leaf about every second time.
+- **All reads need 6,060 GETs,** which the limit cannot carry. For 99% of all reads together they need about 5,400, which is 98% of it.
+- **The fleet uses 80% of the limit.** Each of 72 storage nodes admits 76 GETs, and a member paces its GETs by the refusals of all. Less pacing gained nothing in the model, and failed publishes: see the table above.
+
+A later run, with the same rules, answered 99.45% of the polls, 98.6% of the lookups, 96% of the listings and 60% of the history reads.
+
+A log of every node GET in the model, at `bucket-limit=0.115`, looked for waste. These are ten seconds of one run each, per second:
+
+| | No limit | Limit of 630 |
+| --- | --- | --- |
+| Nodes loaded | 503 | 455 |
+| Those that any member loaded a second time in the ten seconds | 11 | 13 |
+| Loads that were abandoned | 0 | 5 |
+| Leaves | 479 | 422 |
+| Nodes for commits and maintenance | 90 | 150 |
+
+Duplicates and abandoned loads are 4% together, and hedges stop under a limit. Commits load more, probably because the replicas no longer prefetch leaves. The model admitted its whole limit.
+What is left to gain is the 1,250 other GETs, which the owners' PUTs could replace in part, and the idle fifth of the storage nodes. Neither was built.
+
+**Tests.** `TestUrgentGetConfirmsPutWithLostReplyDespiteRefusals`, `TestFetchWithMostWaitersIsFirstAndLoadedObjectReleasesItsWaiters`, `TestCommitLoadsNodeDespiteRefusalsAndReleasesWaitingRead`,
 `TestMemberSpacesGetsOfBusyHeadWhileStoreRefuses` and `TestOnlyMemberWithoutSpareCPULosesHeadWhileStoreRefuses` show the fixes. `TestPeersCommitUnderGetLimitOfBucket` is the expected failure.

@@ -22,7 +22,7 @@ The first version did so always. That refused calls of new instances which two t
 | The command above | 334, or 3.5% of the failures | 18, or 0.34% |
 | `-scale=0.2 -instances=60 -cores=0.3 -seed=1` | 199 | 4, or 0.06% |
 
-With slower owners, [splits still leave up to 6%](bug-split-leaves-commits-in-doubt.md). The fix has not run on real machines.
+With slower owners, [splits still leave up to 6%](bug-split-leaves-commits-in-doubt.md). On real machines, with that fix too, the empty start then had 93 unknown outcomes among 18,010 failures, or **0.52%**, in one run.
 
 **Cost.** In an overload, a commit with less than six round trips to its deadline gets `ErrRetryable` in these instances too, although its PUT might have been fast enough.
 

@@ -42,6 +42,16 @@ Five starts of 600 members on 2 billion records had a p50 of 391 to 446 ms, and 
 
 Three machines are 2.5% of the starts, and the worst lose half of their CPU time. That they make the p99 is an inference. Each machine of a benchmark now prints how its first and its last start divide.
 
+**A report's figure includes restarts.** The p99 of 1,253 and 1,368 ms in two runs of version 0.6 looked like a regression, but half of their samples were the restart of all instances under load. The first phase has the initial starts alone:
+
+| Initial starts, p50 / p99 in ms | Version 0.5 | Version 0.6 |
+| --- | --- | --- |
+| A freshly loaded database | | 388 / 642, 394 / 567, 446 / 805 |
+| One that earlier runs have written | 441 / 875, 447 / 808, 448 / 874 | 492 / 919, 488 / 845, 466 / 858, 454 / 915 |
+| With a restart | 596 / 1,050 | 537 / 1,368, 569 / 1,253 |
+
+The read takes six round trips after the load, and seven once a run has written. The p99 shows no regression. The two runs that alternated with version 0.5 had a median that was 42 ms higher, which is not explained.
+
 **Wrong guesses:** that the tree had seven levels, that the handshakes of earlier members starve a start, and that the budget for reads without an owner delays it.
 
 | Option | Verdict, by arithmetic |

@@ -88,6 +88,10 @@ The same sizes at `d717700d`, in format 4, with 15 to 17% stolen. Twenty loaders
 
 The complete cut and the empty database were reproduced on real processes of one machine before these fixes, and not only in the model. Both fixes then held at full size.
 
+**Two figures above were misread.** The first read of 1,253 ms [includes the restarts](first-read.md#at-full-size), and was 567 without them. The 16 s of both restarts count from the start of the phase, a second before the instances die.
+The reports' own target has 15 s, which meets the limit, against 13 s for version 0.5. Nine tenths of the recovery are no slower: 203 publishes failed in its ninth second, against 335.
+The difference is a tail of about 100 failed polls per second, in orgs of all sizes. That fits one slow calling machine, and one had lost 63% of its CPU time.
+
 **The model disagrees.** At `b0f496fd`, [the model of the complete cut](mailbox-capacity.md#results) answered 55% in one run, with 7% unknown, after 98.4% in a run with other flags. Its admission oscillated with a period of 8 s.
 Its heads made 27 revisions per second after the cut and 55 before, so two had probably merged as the cut began, as in 3 of 13 earlier runs. That is not traced, and `c997dd14` also raises the bytes from the store, which the model limits.
 An overloaded owner in a cut is therefore still not harmless. The full load stays just within the owners' capacity.

@@ -16,6 +16,9 @@ After any 503, a large reply that took twice the lowest median *ever seen* count
 I first blamed the spread of the latency alone: a sixth of the standard profile's replies take twice its lowest median. But these instances had started on a faster store, and a minimum without
 an age never accepts a slower one. The last row has two parts because the baseline needs 20 s to follow a slowdown. A queue is drained by the pacing before that.
 
+One run on real machines then failed 0.2% of its calls, on the two machines with the newest instances. That has not recurred: at `9cee9332`, a deployment beside these refusals failed no call at full size, with a `poll` p99 of 176 ms.
+Nor did one in the model with 60 members. The library had hardly changed, so the cause is unknown.
+
 Copies of PUTs still stop for 2 s after any 503. The `publish` p99 was 141 ms without the refusals and 142 ms with them.
 
 ## A third of the members reach the store four times more slowly
@@ -65,7 +68,7 @@ That needs five round trips in sequence: the split, the creation of the new head
 
 Not built: a later split, which would only move the same delay out of the measured seconds; and a Commit that needs no Abort after `CodeWrongRange`, which is unsafe once a relay or a failover has made a second copy.
 
-**Still open:** in the run with 83 failures, one PUT of the head took 2.5 s. It was probably lost, and its hedge waited for the megabytes of a running flush, by up to 1.6 s in other traces. That was 1 of 114 runs.
+**Still open:** in the run with 83 failures, one PUT of the head took 2.5 s. That was 1 of 114 runs, and fits [a lost PUT whose hedge waits for a flush](bug-flush-delays-hedge.md).
 
 ## The bucket limits its GETs
 

@@ -9,6 +9,7 @@ import (
 
 	"github.com/nuvola-fleet/ledger/internal/base/background"
 	"github.com/nuvola-fleet/ledger/internal/base/config"
+	"github.com/nuvola-fleet/ledger/internal/lab/knownbug"
 	"github.com/nuvola-fleet/ledger/objectstore"
 )
 
@@ -39,6 +40,30 @@ func TestLostLargePutIsHedgedSoonAfterFastOne(t *testing.T) {
 		}
 		if duration, err := time.Since(startedAt), client.Close(t.Context()); err != nil || duration > time.Second {
 			t.Errorf("duration=%v err=%v, expected at most 1s", duration, err)
+		}
+	})
+}
+
+// The bandwidth of the store is unlimited, and the rate of one PUT shows only its latency.
+func TestLostPutIsHedgedSoonBesideUploadsOfFlush(t *testing.T) {
+	bug := knownbug.ExpectFailure(t, "flush-delays-hedge")
+	synctest.Test(t, func(t *testing.T) {
+		const headSize, flushSize, latency = 5 << 19, 15 << 19, 400 * time.Millisecond
+		store := &secondPutLosingStore{}
+		store.putCount.Store(1)
+		client := newTestClient(t, store)
+		for range sampleWindow {
+			client.putLatency.addSample(latency)
+		}
+		client.uploadRate.recordPut(headSize, latency)
+		client.uploadSize.Add(flushSize)
+		time.AfterFunc(4*latency, func() { client.uploadSize.Add(-flushSize) })
+		startedAt := time.Now()
+		if _, err := client.putUntilReply(t.Context(), "name", make([]byte, headSize), objectstore.NoETag); err != nil {
+			t.Fatal(err)
+		}
+		if duration := time.Since(startedAt); duration > 3*latency {
+			bug.Errorf("the PUT took %v, expected at most %v", duration, 3*latency)
 		}
 	})
 }
