@@ -100,3 +100,32 @@ An overloaded owner in a cut is therefore still not harmless. The full load stay
 
 **Questions.** Do the changes to the mailboxes' admission bring the complete cut to 99% answered and 0.1% unknown, and does the zone's cut recover without failures?
 Their model has passed wrongly four times. Do the faults that last ran at earlier commits still pass, after the changes to turns, snapshots and clock references?
+
+The same sizes at `e7847859`, in format 4. The hosts were quieter than before: a mean of 9% stolen, a median of 5%. Twenty loaders of 8 cores took under 6 minutes. No run had a violation, and every final check was complete.
+
+| Fault | `d717700d` | `e7847859` | Verdict |
+| --- | --- | --- | --- |
+| None | `publish` p99 338 and 347 | 146 / 258 / 377; first read 552 | The p99 is met for the first time. No change in between aimed at it, so I credit the hosts |
+| A third lose their peers | p99 584 to 799 in three seconds after the fifth | 270 to 494 from 5 s on, and no failure. That third answers all from 10 s on; one unknown outcome | Met. The model's failures after the cut did not show |
+| All peer traffic is cut | 98.7% from 10 s on; 0.29% unknown | 99.99%; one unknown outcome. All calls are answered 3 s after it | Met, but see below |
+| A new bucket's limit | 97.3% of the lookups, 94% of the listings, 47% of the history reads | 98.6%, 96.3%, 60% | Missed for those reads |
+| 5% pause; a slower store; clock steps | Earlier commits | No failure. The steps delay commits for 5 s and 3 s | Met |
+| Restart of all instances | 15 s; 239 MiB | 10 s; 288 MiB | Met, except for the memory |
+| An empty database | 10 s; 3.6% of the failures unknown | 9 s; 93 of 18,010 | Met |
+
+**What the mailboxes' changes gain.** The same commit without `f99fb5a6` and `bcce4bc7` alternated with it on the same machines, for a cut of 20 s.
+
+| Code | Publishes answered | From 10 s on | Unknown outcomes, of 120,000 |
+| --- | --- | --- | --- |
+| With them | 99.98%, 99.84%, 99.91% | 99.99%, 100%, 100% | 1, 10, 4 |
+| Without them | 99.89%, 99.97%, 99.42% | 100%, 100%, 99.56% | 13, 2, 86 |
+
+Both meet the figures, so the gain over the third run belongs to the hosts, and not to those changes. They may narrow the worst case; three runs do not show that. On slower hosts the cut may still miss.
+
+**Open: memory at a start.** Five runs began seconds after the previous run's instances had closed. In three, one instance had 301, 369 and 307 MiB before the first fault. The one of 369 MiB owned no head, and used 7% of a core afterwards.
+The one start whose log I read had a median `publish` of 2.7 s in its first 5 s, against 0.2 s on the newly loaded database. The 335 MiB of the second run, and the restart's 288, may have the same cause. It is not traced: the reports have only each process's peak.
+
+| Phase of the steady window | Limit | Measured | Up to the 90% | Why the last were last |
+| --- | --- | --- | --- | --- |
+| `publish` | 100 / 152: two round trips | 146 / 258 | 66 in the prewrite, 69 in the commit, 4 in other peer calls | 143 in the commit and 108 in the prewrite. Two caller machines have a fifth of that time |
+| `poll` | 50 / 79: one round trip | 77 / 156 | 72 in the read of the head | The same two machines |
