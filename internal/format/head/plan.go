@@ -20,15 +20,17 @@ func (p FlushPlan) IsEmpty() bool { return len(p.Live)+len(p.History) == 0 }
 
 // PlanFlush selects what to flush. Every run of entries below one root child
 // costs a PUT, so it takes the large runs, and small ones only when the buffers
-// are past twice FlushSize.
+// are past twice FlushSize or refuse writes.
 func (h *Head) PlanFlush(settings *config.Config) (plan FlushPlan) {
-	flushSize := h.GetShape(settings).FlushSize
-	if GetEntriesSize(h.Live)+GetEntriesSize(h.History) < flushSize {
+	shape, size := h.GetShape(settings), GetEntriesSize(h.Live)+GetEntriesSize(h.History)
+	flushSize := shape.FlushSize
+	if size < flushSize {
 		return plan
 	}
 	live := excludeResidentEntries(h.Live, settings.ResidentSize)
 	remainingSize := GetEntriesSize(live) + GetEntriesSize(h.History)
-	if remainingSize < flushSize {
+	maxRemainingSize := shape.MaxHeadSize - (size - remainingSize)
+	if remainingSize < flushSize && remainingSize <= maxRemainingSize {
 		return plan
 	}
 	type run struct {
@@ -46,7 +48,7 @@ func (h *Head) PlanFlush(settings *config.Config) (plan FlushPlan) {
 	slices.SortStableFunc(runs, func(first, second run) int { return cmp.Compare(second.size, first.size) })
 	isOverfull := remainingSize >= 2*flushSize
 	for _, run := range runs {
-		if run.size >= flushSize/2 || isOverfull && remainingSize > flushSize*3/2 {
+		if run.size >= flushSize/2 || isOverfull && remainingSize > flushSize*3/2 || remainingSize > maxRemainingSize {
 			*run.destination = append(*run.destination, run.entries...)
 			remainingSize -= run.size
 		}
