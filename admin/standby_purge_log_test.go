@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"github.com/nuvola-fleet/ledger"
+	"github.com/nuvola-fleet/ledger/admin"
+	"github.com/nuvola-fleet/ledger/internal/base/background"
 	"github.com/nuvola-fleet/ledger/objectstore/memstore"
 )
 
@@ -47,4 +49,36 @@ func TestErasureUnlogsPurgesOfItsSlowerCall(t *testing.T) {
 		}, func() bool { return true }))
 		requireNoRemnant(t, store, "secret-record")
 	})
+}
+
+// The slower call logs its purges after the other has completed the job, and is killed then. No replicator runs.
+func TestSweepUnlogsPurgesOfKilledCall(t *testing.T) {
+	for _, isScheduled := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			ctx, store := t.Context(), memstore.NewStore()
+			primary := openDatabase(t, store)
+			putSecrets(t, primary)
+			copyOnce(t, memstore.NewStore(), primary)
+			resumed := make(chan struct{})
+			slower := openDatabase(t, &interceptedStore{Store: store, beforePut: func(name string, _ []byte) error {
+				if strings.HasSuffix(name, "/standby/purges") {
+					<-resumed
+				} else if background.IsClosed(resumed) {
+					return errDisconnected
+				}
+				return nil
+			}})
+			go func() { _ = employees.EraseRecord(ctx, slower, accountKey{"acme", "ada"}, ledger.WithJobID("removal")) }()
+			time.Sleep(5 * time.Second)
+			mustSucceed(t, employees.EraseRecord(ctx, primary, accountKey{"acme", "ada"}, ledger.WithJobID("removal")))
+			close(resumed)
+			time.Sleep(10 * time.Second)
+			if killInstance(slower); isScheduled {
+				time.Sleep(time.Hour)
+			} else {
+				mustSucceed(t, getError(admin.CollectGarbage(ctx, primary, admin.GCOptions{Full: true})))
+			}
+			requireNoRemnant(t, store, "secret-record")
+		})
+	}
 }

@@ -4,10 +4,9 @@ import (
 	"context"
 	"slices"
 
-	"github.com/nuvola-fleet/ledger/internal/format/codec"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
-	"github.com/nuvola-fleet/ledger/internal/storeio"
+	"github.com/nuvola-fleet/ledger/internal/partition/sweep"
 )
 
 // A head keeps only the ID of a finished purge, because its ranges name the erased keys. The purge log has the whole purges
@@ -16,14 +15,9 @@ import (
 
 const maxLoggedPurgeCount, maxPurgeLogSize = 256, 4 << 20
 
-// updatePurgeLog treats a damaged log as an empty one, so that it stops no erasure.
 func (r Remover) updatePurgeLog(ctx context.Context, edit func([]head.Purge) []head.Purge) (logged []head.Purge, err error) {
-	object := storeio.ListObject[head.Purge]{
-		Client: r.partitions.Store, Name: r.partitions.Directory.Names.GetStandbyPrefix() + "purges", Kind: codec.KindStandby,
-		PutItem: head.PutPurge, GetItem: head.GetPurge, IgnoresDamage: true,
-	}
 	err = r.runStep(ctx, func(ctx context.Context) (err error) {
-		logged, err = object.UpdateItems(ctx, edit)
+		logged, err = sweep.GetPurgeLog(r.partitions).UpdateItems(ctx, edit)
 		return err
 	})
 	return logged, err
@@ -63,8 +57,7 @@ func (r Remover) ReadPurgeLog(ctx context.Context, expired []head.Purge) ([]head
 func (r Remover) removeLoggedErasures(ctx context.Context, selected []head.Purge, keys keyrange.Set) ([]head.Purge, error) {
 	return r.updatePurgeLog(ctx, func(logged []head.Purge) []head.Purge {
 		return append([]head.Purge{{}}, slices.DeleteFunc(logged[min(len(logged), 1):], func(purge head.Purge) bool {
-			isErasure := purge.Removal != head.RemovalTrimmed && purge.Removal != head.RemovalJobCleanup
-			return isErasure && (containsPurge(selected, purge) || slices.ContainsFunc(purge.Ranges, keys.OverlapsRange))
+			return sweep.MayNameErasedKeys(purge) && (containsPurge(selected, purge) || slices.ContainsFunc(purge.Ranges, keys.OverlapsRange))
 		})...)
 	})
 }

@@ -166,10 +166,10 @@ func (s *Scheduler) repeatSweeps(ctx context.Context, claimed []scheduledSweep, 
 	return sweepRetiredHeads()
 }
 
-// SweepOutboxesAndLoads removes the copies of data that belong to no head: old requests, and the objects of loads that cannot complete.
+// SweepOutboxesAndLoads removes the copies of data that belong to no head: old requests, old entries of the purge log, and the objects of loads that cannot complete.
 func (s *Sweeper) SweepOutboxesAndLoads(ctx context.Context) error {
 	store, names := s.manager.Store, s.manager.Directory.Names
-	return errors.Join(outbox.ScrubOutboxes(ctx, store, names, s.manager.Settings.ReclaimDelay), bulk.ReclaimAbandonedLoads(ctx, store, names.ID))
+	return errors.Join(outbox.ScrubOutboxes(ctx, store, names, s.manager.Settings.ReclaimDelay), s.sweepPurgeLog(ctx), bulk.ReclaimAbandonedLoads(ctx, store, names.ID))
 }
 
 // completeSweeps gives each of completed, which began at startTime, its next due time.
