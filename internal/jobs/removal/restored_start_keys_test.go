@@ -1,7 +1,10 @@
 package removal_test
 
 import (
+	"context"
 	"fmt"
+	"slices"
+	"strings"
 	"testing"
 
 	"github.com/nuvola-fleet/ledger"
@@ -13,20 +16,33 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/lab/jobtest"
 	"github.com/nuvola-fleet/ledger/internal/lab/remnants"
 	"github.com/nuvola-fleet/ledger/internal/read"
+	"github.com/nuvola-fleet/ledger/objectstore"
 	"github.com/nuvola-fleet/ledger/objectstore/memstore"
 )
 
-// checkRestoreAfterErasure takes a backup before and after erase, with and without history. It requires a sound restore without a secret.
+// backupWithoutLayouts lists no layout, as a backup by version 0.5 has none. Its restore has the partitions of the plan.
+type backupWithoutLayouts struct{ objectstore.Store }
+
+func (s backupWithoutLayouts) ListObjects(ctx context.Context, prefix, token string) (objectstore.ListPage, error) {
+	page, err := s.Store.ListObjects(ctx, prefix, token)
+	page.Objects = slices.DeleteFunc(page.Objects, func(info objectstore.ObjectInfo) bool { return strings.HasPrefix(info.Name, "layouts/") })
+	return page, err
+}
+
+// checkRestoreAfterErasure takes a backup before and after erase, with and without history and layouts. It requires a sound restore without a secret.
 func checkRestoreAfterErasure(t *testing.T, prepare func(*database), erase func(*database) error, expectedKeyCount int) {
-	for _, hasHistory := range []bool{false, true} {
-		t.Run(fmt.Sprint("history=", hasHistory), func(t *testing.T) {
+	for _, variant := range []struct{ hasHistory, hasLayouts bool }{{false, false}, {false, true}, {true, false}, {true, true}} {
+		t.Run(fmt.Sprintf("history=%t,layouts=%t", variant.hasHistory, variant.hasLayouts), func(t *testing.T) {
 			runInDatabase(t, func(t *testing.T, d *database) {
-				backup, restored, options := memstore.NewStore(), memstore.NewStore(), admin.BackupOptions{History: hasHistory}
+				backup, restored, options := objectstore.Store(memstore.NewStore()), memstore.NewStore(), admin.BackupOptions{History: variant.hasHistory}
 				prepare(d)
 				d.requireError(getError(admin.BackUpDatabase(t.Context(), d.db, backup, options)), nil)
 				d.requireError(erase(d), nil)
 				d.requireSecretCount(0)
 				d.requireError(getError(admin.BackUpDatabase(t.Context(), d.db, backup, options)), nil)
+				if !variant.hasLayouts {
+					backup = backupWithoutLayouts{backup}
+				}
 				d.requireError(getError(admin.RestoreDatabase(t.Context(), restored, backup, admin.RestoreOptions{JobID: "restore"})), nil)
 				if found, err := remnants.SearchStore(t.Context(), restored, secretPattern); err != nil || len(found.ObjectNames) > 0 {
 					t.Errorf("secrets=%v err=%v, expected none", found.ObjectNames, err)
