@@ -11,6 +11,7 @@ import (
 	"github.com/nuvola-fleet/ledger"
 	"github.com/nuvola-fleet/ledger/admin"
 	"github.com/nuvola-fleet/ledger/internal/lab/jobtest"
+	"github.com/nuvola-fleet/ledger/internal/lab/knownbug"
 	"github.com/nuvola-fleet/ledger/ledgertest"
 )
 
@@ -127,5 +128,21 @@ func TestImportReturnsEventAgainAfterErasureOfLaterEvent(t *testing.T) {
 		returnFirstEvent("before")
 		mustSucceed(t, db.EraseKey(t.Context(), second, jobtest.WithNewID()))
 		returnFirstEvent("after")
+	})
+}
+
+func TestConsumerIsRefusedAfterImportReturnsErasedRangeWithEventThatItHasPassed(t *testing.T) {
+	bug := knownbug.ExpectFailure(t, "consumer-misses-returned-events")
+	synctest.Test(t, func(t *testing.T) {
+		database := ledgertest.NewDatabase(t)
+		db := database.OpenInstance().DB
+		first, position := appendEvent(t, db), appendEvent(t, db)
+		export := exportDatabase(t, db, admin.ExportOptions{})
+		commitWrites(t, db, func(tx *ledger.Tx) { tx.DeleteValue(first) })
+		mustSucceed(t, db.EraseRange(t.Context(), ledger.KeyRange{Prefix: "log/"}, jobtest.WithNewID()))
+		mustSucceed(t, importFiles(t.Context(), database.GetStore(), admin.ImportOptions{}, export))
+		if _, err := db.GetRange(t.Context(), ledger.Query{Prefix: "log/", After: position}); !errors.Is(err, ledger.ErrHistoryUnavailable) {
+			bug.Errorf("err=%v, expected ErrHistoryUnavailable", err)
+		}
 	})
 }

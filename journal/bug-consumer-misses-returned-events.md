@@ -49,4 +49,11 @@ And the search for the visible event read an earlier state, which failed every l
 A log's consumer starts again once. [Raw positions below the marker stay refused](bug-raw-append-before-import-is-refused.md), now in those cases too.
 An import that returns 80,000 deleted events took 7.4 and 7.8 s of CPU time, after one deletion and after 80. Before, it took 7.3 and 9.5 s (one run each).
 
-**What no database can know.** A copy of a state from before the deletion, or a tenant's export of one, has no trace of it, and neither has a raw stream after the erasure of its whole range. A consumer there has missed an event that was deleted, which the guarantee has always excluded.
+**What no database can know.** A copy of a state from before the deletion, or a tenant's export of one, has no trace of it. A consumer that moves there has missed an event that was deleted, which the guarantee has always excluded.
+
+## What is open
+
+An erasure of a raw stream's range destroys the deletion that a consumer had passed. If an import then returns the whole stream, that consumer continues without an error. An independent test found it.
+
+I tried a marker for every import over an erased range. It refuses that consumer, but also every raw position of the imported events, for good: `TestListingContinuesAfterRawAppendThatWasErasedAndImported`
+and `TestImportIntoCopyMarksErasedEvents` fail. A raw position is only a key, so it cannot say whether it was read before the erasure or after the import. `TestConsumerIsRefusedAfterImportReturnsErasedRangeWithEventThatItHasPassed` is expected to fail.
