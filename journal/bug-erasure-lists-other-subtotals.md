@@ -15,6 +15,9 @@ The erasure then listed the key of every subtotal of the table in its purge, bec
 
 **Cost.** None. The erasure no longer reads the subtotals itself.
 
-**What remains.** Such an erasure still scans every index of its table, and ends the history of the aggregates for all tenants. A second call of the same job that is paused beyond its end lists the job's own keys again, until a head has finished that purge.
+**Second fix.** Such an erasure scans every index of its table, and ends the history of the aggregates for all tenants. After 256 erased ranges in one partition, that was every erasure among their keys in a bulk-loaded database too.
+A joined floor now counts only if its filter matches the parent, and as later than a bulk load. Both cases of `TestErasureUnderJoinedFloorKeepsEarlierTotalOfOtherParent` fail without that.
+
+**What remains.** In a restored database, a parent that matches the filter still has both costs. A second call of the same job that is paused beyond its end lists the job's own keys again, until a head has finished that purge.
 
 **Test.** `TestErasureListsNoSubtotalOfOtherRecord` fails without the fix.

@@ -1,6 +1,7 @@
 package table_test
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -9,6 +10,7 @@ import (
 	"testing/synctest"
 
 	"github.com/nuvola-fleet/ledger"
+	"github.com/nuvola-fleet/ledger/admin"
 	"github.com/nuvola-fleet/ledger/internal/base/config"
 	"github.com/nuvola-fleet/ledger/internal/lab/jobtest"
 	"github.com/nuvola-fleet/ledger/internal/lab/knownbug"
@@ -105,4 +107,46 @@ func TestErasedLogIsFoundAfterManyErasures(t *testing.T) {
 			}
 		}
 	})
+}
+
+// A joined floor has lost the timestamps of its erasures, so those might precede the copy of a database.
+func TestErasureUnderJoinedFloorKeepsEarlierTotalOfOtherParent(t *testing.T) {
+	for name, test := range map[string]struct {
+		isCopied bool
+		org      string
+	}{"erased parent of a bulk load": {false, getOrg(0)}, "intact parent of a copy": {true, getOrg(1)}} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				ctx, s, database := t.Context(), newCountedSchema("name"), ledgertest.NewDatabase(t)
+				withOneFloor := func(c *config.Config) { c.MaxErasureFloorCount = 1 }
+				load := table.NewBulkLoad(table.BulkLoadOptions{JobID: "load"}, s.agents)
+				defer load.Close()
+				for number := range 4 {
+					requireSuccess(t, s.agents.StageRecord(load, agentKey{getOrg(number), 0}, agent{}))
+				}
+				requireSuccess(t, load.CreateDatabase(ctx, database.GetStore()))
+				db := database.OpenInstance(withOneFloor).DB
+				for _, org := range []string{getOrg(0), getOrg(2)} {
+					requireSuccess(t, Orgs.EraseParent(ctx, db, org, jobtest.WithNewID()))
+				}
+				if test.isCopied {
+					var export bytes.Buffer
+					requireResult(admin.ExportRecords(ctx, db, &export, admin.ExportOptions{History: true}))(t)
+					database = ledgertest.NewDatabase(t)
+					requireResult(admin.ImportRecords(ctx, database.GetStore(), bytes.NewReader(export.Bytes()), admin.ImportOptions{JobID: jobtest.NewID()}))(t)
+					db = database.OpenInstance(withOneFloor).DB
+				}
+				erasedKey, otherKey := agentKey{test.org, 1}, agentKey{getOrg(3), 1}
+				earlier := requireResult(commitWrites(t, db, func(tx *ledger.Tx) {
+					s.agents.PutRecord(tx, erasedKey, agent{})
+					s.agents.PutRecord(tx, otherKey, agent{})
+				}))(t)
+				requireResult(commitWrites(t, db, func(tx *ledger.Tx) { s.agents.DeleteRecord(tx, otherKey) }))(t)
+				requireSuccess(t, s.agents.EraseRecord(ctx, db, erasedKey, jobtest.WithNewID()))
+				if total, err := s.countByOrg.LoadTotal(ctx, db, otherKey.Org, ledger.AsOf(earlier.Timestamp)); total != 2 || err != nil {
+					t.Errorf("total=%d err=%v, expected 2", total, err)
+				}
+			})
+		})
+	}
 }

@@ -136,14 +136,17 @@ func (c *entryCollector) visitValues(ctx context.Context, keys keyrange.Range, v
 	})
 }
 
-// getMinErasureTimestamp returns the timestamp of the oldest stub or erasure floor that c has visited, or head.MaxTimestamp.
+// getMinErasureTimestamp returns a lower bound of the timestamps of the stubs and erasure floors that c has visited, or head.MaxTimestamp.
 func (c *entryCollector) getMinErasureTimestamp() uint64 {
-	timestamp := c.minStubTimestamp
+	timestamp, loadTimestamp := c.minStubTimestamp, uint64(0)
+	if index := slices.IndexFunc(c.floors, head.HistoryFloor.IsLoad); index >= 0 {
+		loadTimestamp = c.floors[index].Timestamp
+	}
 	for _, floor := range c.floors {
-		if floor.Removal == head.RemovalJoined {
-			return 1 // It has only the timestamp of its latest erasure.
-		}
-		if floor.IsErasure() && floor.Timestamp != 0 {
+		switch isJoined := floor.Removal == head.RemovalJoined; {
+		case isJoined && floor.OverlapsRange(c.Keys): // It has only the timestamp of its latest erasure. None precedes a bulk load.
+			timestamp = min(timestamp, loadTimestamp+1)
+		case !isJoined && floor.IsErasure() && floor.Timestamp != 0:
 			timestamp = min(timestamp, floor.Timestamp)
 		}
 	}
