@@ -87,6 +87,20 @@ func TestInstancesFromBeforeFinalizationSignAndVerifyPageCursors(t *testing.T) {
 	})
 }
 
+// A continuation reads cached heads, which do not show the finalization.
+func TestCachedHeadAdmitsNoUnsignedPageCursorAfterFinalization(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		store := memstore.NewStore()
+		operator := openDatabase(t, store, createInFormat3)
+		putPages(t, operator)
+		reader := openDatabase(t, store)
+		earlier := requirePage(t, reader, "", "a")
+		requirePage(t, reader, earlier, "b")
+		mustSucceed(t, admin.FinalizeUpgrade(t.Context(), operator))
+		requireRefusedPage(t, reader, earlier, ledger.ErrHistoryUnavailable)
+	})
+}
+
 func TestForgedFeedCursorIsRefusedInDatabaseAndCopies(t *testing.T) {
 	for name, copyDatabase := range databaseCopiers {
 		t.Run(name, func(t *testing.T) {

@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"sync/atomic"
 
+	"github.com/nuvola-fleet/ledger/internal/base/background"
 	"github.com/nuvola-fleet/ledger/internal/catalog"
 	"github.com/nuvola-fleet/ledger/internal/engine"
 	"github.com/nuvola-fleet/ledger/internal/format/codec"
@@ -43,6 +44,7 @@ var steps = []step{
 	{codec.Format3, directory.StageMigrating, "record the last timestamp without schema versions", (*upgrade).storeLegacyTimestamp},
 	{everyFormat, directory.StageActivating, "raise the format fence", (*upgrade).raiseFormatFence},
 	{codec.Format4, directory.StageActivating, "erase the values of dropped indexes", (*upgrade).scrubManifests},
+	{codec.Format4, directory.StageActivating, "wait for the cached heads to expire", (*upgrade).waitForCachedHeads},
 }
 
 // upgrade is one call of FinalizeUpgrade.
@@ -114,6 +116,11 @@ func (u *upgrade) advanceStage(ctx context.Context, progress directory.Upgrade) 
 
 func (u *upgrade) scrubManifests(ctx context.Context) error {
 	return schema.ScrubAllManifests(ctx, u.engine)
+}
+
+// waitForCachedHeads returns when each listing reads a rewritten head, from which its instance learns of the cursor key.
+func (u *upgrade) waitForCachedHeads(ctx context.Context) error {
+	return background.SleepFor(ctx, u.partitions.Settings.ReclaimDelay)
 }
 
 func (u *upgrade) storeLegacyTimestamp(ctx context.Context) error {
