@@ -21,7 +21,9 @@ from adding a floor each: without it, 1,000 merges left 1,000 floors. So it stay
 **Tests.** `TestMergeKeepsFloorFromKeysOfNeighbor` and `TestFloorAtMergeBoundaryGivesLogNoSchema` failed before the fix.
 `TestMergeKeepsFloorFromNeighborAfterManyErasures` failed before the second fix, and `TestSuccessiveMergesLimitTrimmedFloorCount` fails without the limit.
 
-## What is open
+## Many policies
 
-A position that is older than the `HistoryAge` is still refused, so the test has its first input again and is expected to fail. Its variant with a recent checkpoint passes under another name.
-The highest timestamp of a removed version would make that input pass, and fail again beside any busier neighbour, so it was not stored.
+The limit counted the floors of all policies, although a merge restricts only those that span its boundary. A head in format 4 stores the `Scope` of each restricted floor, so the limit now counts only those.
+`TestMergeKeepsFloorFromNeighborWithManyPolicies` was the expected failure. `TestSuccessiveMergesLimitTrimmedFloorCount` covers both formats.
+
+A merge still widens a floor above 128 restricted ones, and within the first three bytes of a salted boundary. The next pass does the same, which is [open](bug-pass-after-merge-ends-reader.md).

@@ -32,3 +32,12 @@ A listing of one page therefore no longer takes a PUT. The cursor of an index fo
 
 A position that is older than the `HistoryAge` is still refused, so the test has its first input again and is expected to fail. Its variant with a recent checkpoint passes under another name.
 The highest timestamp of a removed version would make that input pass, and fail again beside any busier neighbour, so it was not stored.
+
+Two more designs were compared by reasoning, and not built:
+
+| Design | Why not |
+| --- | --- |
+| A pass raises one floor for each former partition | Any stored bound of a salted start key may have only three bytes, so it would separate only partitions with different prefixes |
+| A floor also stores the timestamp of its last removed deletion. Above that, a reader is complete unless it meets a version that is newer than its position and not above the floor | It is exact and stores no key. But one deletion or expiry in the neighbour refuses the reader again, and every kind of read would need the rule |
+
+A removed key leaves no trace, so only a stored bound can say on which side of the reader it was.

@@ -90,15 +90,21 @@ func (floors HistoryFloors) AddFloors(added ...HistoryFloor) HistoryFloors {
 const maxRestrictedFloorCount = 128
 
 // mergeFloors returns the floors of a head that joins two neighbors at boundary. A trimmed floor has the whole scope of its
-// purge, although only its own head has lost versions. It stays on its side, up to a limit on the floors other than erasures:
-// each merge can add one for each policy, and limitFloors joins none of them.
-func mergeFloors(lower, upper HistoryFloors, boundary string) HistoryFloors {
+// purge, although only its own head has lost versions. It stays on its side, up to a limit on the floors that merges have restricted:
+// each merge can add one for each policy, and limitFloors joins none of them. Without storesScope, any floor but an erasure's may be such a floor.
+func mergeFloors(lower, upper HistoryFloors, boundary string, storesScope bool) HistoryFloors {
 	lowerKeys, upperKeys := keyrange.Range{End: boundary}, keyrange.Range{Start: boundary}
 	if prefix := cutApplicationBytes(boundary, maxSharedElementSize); hasSalt(boundary) { // A copy of the database would keep the bound after its erasure.
 		lowerKeys.End, upperKeys.Start = keyrange.ForPrefix(prefix).End, prefix
 	}
 	restricted := HistoryFloors(nil).AddFloors(slices.Concat(lower.restrictTrimmedFloors(lowerKeys, upper), upper.restrictTrimmedFloors(upperKeys, lower))...)
-	if len(restricted)-restricted.countFloors(HistoryFloor.IsErasure) > maxRestrictedFloorCount {
+	mayBeRestricted := func(floor HistoryFloor) bool {
+		if storesScope && floor.Removal == RemovalTrimmed {
+			return floor.Scope != keyrange.Range{}
+		}
+		return !floor.IsErasure()
+	}
+	if restricted.countFloors(mayBeRestricted) > maxRestrictedFloorCount {
 		return lower.AddFloors(upper...)
 	}
 	return restricted

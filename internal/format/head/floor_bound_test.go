@@ -18,13 +18,13 @@ func TestErasedStartKeyKeepsTrimmedFloorWithinItsScope(t *testing.T) {
 		formatVersion         int
 		expectedKeys          keyrange.Range
 	}{
-		"lower side": {mergeFloors(trimmed, nil, "kkey/06"), "kkey/06", "kkey/05", codec.Format4, scope},
-		"upper side": {mergeFloors(nil, trimmed, "kkey/06"), "kkey/06", "kkey/06", codec.Format4, scope},
+		"lower side": {mergeFloors(trimmed, nil, "kkey/06", true), "kkey/06", "kkey/05", codec.Format4, scope},
+		"upper side": {mergeFloors(nil, trimmed, "kkey/06", true), "kkey/06", "kkey/06", codec.Format4, scope},
 		"two merges": {
-			mergeFloors(nil, mergeFloors(trimmed, nil, "kkey/06"), "kkey/03"), "kkey/06", "kkey/05", codec.Format4, keyrange.Range{Start: "kkey/03", End: scope.End},
+			mergeFloors(nil, mergeFloors(trimmed, nil, "kkey/06", true), "kkey/03", true), "kkey/06", "kkey/05", codec.Format4, keyrange.Range{Start: "kkey/03", End: scope.End},
 		},
-		"bound of the scope": {mergeFloors(trimmed, nil, "kkey/06"), scope.End, "kkey/05", codec.Format4, keyrange.Range{Start: scope.Start, End: "kkey/06"}},
-		"format 3":           {mergeFloors(trimmed, nil, "kkey/06"), "kkey/06", "kkey/05", codec.Format3, keyrange.Range{Start: scope.Start, End: "kkez"}},
+		"bound of the scope": {mergeFloors(trimmed, nil, "kkey/06", true), scope.End, "kkey/05", codec.Format4, keyrange.Range{Start: scope.Start, End: "kkey/06"}},
+		"format 3":           {mergeFloors(trimmed, nil, "kkey/06", true), "kkey/06", "kkey/05", codec.Format3, keyrange.Range{Start: scope.Start, End: "kkez"}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			h, _, err := DecodeHead("k", EncodeHead(&Head{Contents: Contents{FormatVersion: test.formatVersion, Keys: keyrange.ForPrefix("k"), HistoryFloors: test.floors}}))

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"sort"
 
+	"github.com/nuvola-fleet/ledger/internal/format/codec"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
 )
 
@@ -74,7 +75,7 @@ func (h *Head) absorbNeighbor(upper *Head, wallTime uint64) {
 	h.TreeVersion = max(h.TreeVersion, upper.TreeVersion)
 	h.Clock = max(h.Clock, upper.Clock)
 	h.FlushedStatusBound = max(h.FlushedStatusBound, upper.FlushedStatusBound)
-	h.HistoryFloors = mergeFloors(h.HistoryFloors, upper.HistoryFloors, upper.Keys.Start)
+	h.HistoryFloors = mergeFloors(h.HistoryFloors, upper.HistoryFloors, upper.Keys.Start, h.HasFormat(codec.Format4))
 	h.RangeDeletions, h.Purges = slices.Concat(h.RangeDeletions, upper.RangeDeletions), slices.Concat(h.Purges, upper.Purges)
 	h.MaxPurgedTimestamp, h.MaxExpiredTimestamp = max(h.MaxPurgedTimestamp, upper.MaxPurgedTimestamp), max(h.MaxExpiredTimestamp, upper.MaxExpiredTimestamp)
 	h.PurgeClocks, h.CopiedSequences = h.PurgeClocks.addClocks(upper.PurgeClocks...), h.CopiedSequences.addRanges(upper.CopiedSequences...)

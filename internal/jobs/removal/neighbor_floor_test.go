@@ -185,14 +185,11 @@ func (d *database) trimAndMerge(prefixes []string) {
 }
 
 func TestMergeKeepsFloorFromNeighborWithManyPolicies(t *testing.T) {
-	runInDatabase(t, func(t *testing.T, d *database) {
-		bug := knownbug.ExpectFailure(t, "merge-ends-current-feed")
+	runInDatabase(t, func(_ *testing.T, d *database) {
 		position, prefixes := d.createIdleAndBusyPartitions(), d.createHistoryInManyPrefixes()
 		time.Sleep(2 * time.Hour)
 		d.trimAndMerge(append([]string{"jobs/"}, prefixes...))
-		if err := d.followIdleKeys(position); err != nil {
-			bug.Errorf("FollowChanges: %v, expected 1 change", err)
-		}
+		d.requireError(d.followIdleKeys(position), nil)
 	})
 }
 

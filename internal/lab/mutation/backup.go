@@ -57,7 +57,7 @@ var backupMutations = []Mutation{
 		{"admin/export_pass.go", `merged.Floors.AddFloors(floors...)`, `floors[:0]`},
 	}},
 	{"merge-drops-history-floors", "admin", "TestKeyFloorSurvivesSplitMergeAndExport", []Edit{
-		{"internal/format/head/merge.go", `h.HistoryFloors = mergeFloors(h.HistoryFloors, upper.HistoryFloors, upper.Keys.Start)`, ``},
+		{"internal/format/head/merge.go", `h.HistoryFloors = mergeFloors(h.HistoryFloors, upper.HistoryFloors, upper.Keys.Start, h.HasFormat(codec.Format4))`, `_ = codec.Format4`},
 	}},
 	{"restored-clock-below-export", "admin", "TestExportFromClockAheadRestoresAndStaysWritable", []Edit{
 		{"internal/partition/bulk/load.go", `w.head.Clock = max(w.head.Clock, timestamp)`, ``},
