@@ -38,4 +38,8 @@ Eight instances with 0.07 cores each, 6 s of overload in virtual time:
 
 The bursts of unknown outcomes that followed some of these failovers had [causes of their own](bug-lagging-owner-leaves-commits-in-doubt.md).
 
+**A split has the same effect.** With 500 members of 0.7 cores in [the model of splits](reads-during-layout-changes.md#results), each of three runs marked running members, one of them 728 times in a second.
+In the two traced runs, the parent's owner got 331 and 467 requests to create the new head within 100 ms, beside over 100 reads and about 200 pings. Its last replies had reported a lag of 0 to 7 ms, so the pings timed out after 30 ms.
+The callers' own load had been steady for over 4 s. The untraced run failed no publish, and had a p99 of 625 ms in that second. Treating such a request as a surge is not built: it would delay the failover from an owner that dies during a split.
+
 **Tests.** `TestSuddenOverloadCausesNoFailover` is an expected failure. It now has twelve times the load instead of 24, where the failovers have nearly ended. `TestSurgeOfCallsExtendsPingTimeout` covers the rule.

@@ -49,7 +49,7 @@ succeed after the overload. The recovery at full load on real machines has not b
 `TestStoreOnlyModeNeedsMoreStoreCapacityThanPeerMode` replaces the expected failure that asked for the capacity of peer mode.
 
 **An unexplained dip beyond the capacity.** With 400 requests per second, about 1% of the runs have some seconds in which only a third of the publishes succeed. One such run had 38 unknown outcomes
-in 4 s, where others have at most 3. It has not been traced, and can fail the last of those tests.
+in 4 s, where others have at most 3. It has not been traced. With the code of version 0.6 it did not recur in 331 runs of 24 s: their worst 4 s answered 56%, and had at most one unknown outcome.
 
 **After the fix.** That fleet answers at least 97% of the publishes 15 s after an overload with a store of 800 requests per second, and after a stall of the store or a restart with one of 900.
 At a steady 800 it answers at least 99.8%, with a p50 of 0.6 s. With 400, it answers about 75%, and at times a third. On one machine, 60 real instances answer all of 1,200 publishes and 16,000 reads per second, with a `publish` p99 of 625 ms, or 336 ms at half of that.

@@ -58,6 +58,6 @@ Splits used `-load-factor=1 -scale=0.1 -instances=500 -org-partitions=2 -slug-pa
 
 ## What remains
 
-- Each member that meets a link before its head exists asks the parent's owner to create it: 430 calls in 0.3 s with 500 members. In one of four splits, 313 callers then took that owner for unreachable, for under a second.
+- Each member that meets a link before its head exists asks the parent's owner to create it: 430 calls in 0.3 s with 500 members. In one of four splits, 313 callers then [took that owner for unreachable](bug-overload-causes-failover.md), for under a second.
 - A merge still delays the writes of the upper head by about three round trips.
 - The gain on real machines is not measured at five times the load.
