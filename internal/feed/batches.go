@@ -102,7 +102,7 @@ func (f *follower) sortForDelivery(changes []tree.Entry) {
 			return cmp.Compare(first.Timestamp, second.Timestamp)
 		}
 		switch firstMaySpan, secondMaySpan := f.maySpanBatches(&first), f.maySpanBatches(&second); {
-		case firstMaySpan && secondMaySpan || first.Transaction == second.Transaction:
+		case firstMaySpan == secondMaySpan && (firstMaySpan || first.Transaction == second.Transaction):
 			return strings.Compare(first.Key, second.Key)
 		case firstMaySpan:
 			return -1
