@@ -23,6 +23,10 @@ An announcement at its first write would add two requests to every short-lived p
 
 Neither helps with the instances of earlier releases. Accepting the older instance's write instead would leave its record out of the index.
 
+**A third attempt** let the older instance compute the entries of a declared index from its stored fields, as the command line does. It was built and run.
+With a plain string, its writes succeeded, a duplicate was refused, and `VerifyIndexes` found no fault. With a newer type that decodes itself to lower case, it admitted `b` beside `B` in a unique index, and `VerifyIndexes` found no fault there either.
+The command line's check of decoders could refuse that. It was discarded because it cannot help an index with a key function, so that the expected failure stayed, nor any instance of an earlier version.
+
 **Tests.** `TestBuildWaitsForOlderInstanceWithAnyKindOfCall`, which also requires that the instance sends nothing once it is idle. `TestIdleOlderInstanceIsRefusedAfterBuild` tests the limit: the build proceeds, and the older instance's write is refused.
 
 **Cost.** An instance that has written a table, and then only scans, waits or follows a feed, sends one GET every 5 s. Instances with equal declarations share the PUTs.

@@ -12,7 +12,7 @@ The floor no longer had the policy's scope, so it could exceed that. In one capt
 | Store it in exports too | Not needed: the boundary of a merge is no start key of a copy. Version 0.5 also refuses an unknown field |
 | Let the simulation accept such refusals | Rejected: it would then accept the bug |
 
-**What stays.** A floor that a merge has restricted before the finalization of format 4 has no scope, and is widened as before.
+**What stays.** A floor that a merge has restricted before the finalization of format 4 has no scope, and is widened as before. `TestErasedStartKeyKeepsFloorOfFormat3WithinItsScope` is the expected failure.
 
 **Cost.** Two more keys for each restricted floor of a head.
 

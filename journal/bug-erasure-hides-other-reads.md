@@ -31,6 +31,8 @@ succeeded, the refusal would identify the erased value, so the store would still
 It was discarded. Colliding values are still refused, and with a list of 100 candidate addresses the fingerprint would single out the erased one about 95% of the time.
 That trades a part of the erasure for availability, whereas the refusal is never a wrong answer.
 
+One more cause is [fixed](bug-erasure-lists-other-subtotals.md): under a joined floor of a loaded or restored database, an erasure ended the history of every total of its table.
+
 ## Narrower floors
 
 Version 0.5 listed this as a limit, and its tests required the refusal. Three floors now cover less:

@@ -17,4 +17,4 @@
 ## A related lead, refuted
 
 `writeRenewal` takes `min_expires_at` from the instance's time and not from the store's. That is [deliberate](bug-lease-passes-before-expires-at.md): the store's time is known only to a second.
-The instance's time follows the store's once its wall clock disagrees, and `TestNoHolderPrecedesExpiresAt` covers either clock at an offset of an hour.
+If the two disagree, the instance's time is the one that a third clock confirms, or else the earlier, and `TestNoHolderPrecedesExpiresAt` covers either clock at an offset of an hour.
