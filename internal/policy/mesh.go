@@ -17,6 +17,8 @@ const (
 	RosterChangeTimeout = Timeout(time.Second)
 	// EvictionDelay lets a live suspect poll the roster and clear the suspicion.
 	EvictionDelay = RosterPollTimeout(maxRosterPollInterval) + RosterPollTimeout(JoinTimeout)
+	// UncontendedEvictionDelay lets it do so if no other PUT replaces the roster meanwhile.
+	UncontendedEvictionDelay = RosterPollTimeout(maxRosterPollInterval) + RosterPollTimeout(RosterChangeTimeout)
 	// MaxSuspicionDelay bounds the backoff for a member that is alive but unreachable.
 	MaxSuspicionDelay = 10 * time.Minute
 )

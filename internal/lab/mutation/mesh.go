@@ -15,7 +15,7 @@ var meshMutations = []Mutation{
 		{meshPackage + "/view.go", `policy.MinRosterRefreshInterval-time.Since(startedAt)`, `0`},
 	}},
 	{"mesh-evicts-without-objection", meshPackage, "TestIsolatedMemberEvictsNoOne", []Edit{
-		{meshPackage + "/evict.go", ` - m.table.getEvictionDelay(member.ID)`, ``},
+		{meshPackage + "/evict.go", ` - m.table.getEvictionDelay(member.ID, current.version > member.SuspectedVersion)`, ``},
 	}},
 	{"mesh-trusts-claimed-proof", meshPackage, "TestMemberWithoutWriteAccessIsEvicted", []Edit{
 		{meshPackage + "/proof.go", `return errWrongProof`, `return nil`},

@@ -34,7 +34,7 @@ func (m *membership) evictMembers(ctx context.Context, current *view, suspicions
 		case member.SuspectedVersion != 0:
 			key := suspicion{member.ID, member.SuspectedVersion}
 			seen[key] = cmp.Or((*suspicions)[key], now)
-			if overdue = now.Sub(seen[key]) - m.table.getEvictionDelay(member.ID); overdue > 0 {
+			if overdue = now.Sub(seen[key]) - m.table.getEvictionDelay(member.ID, current.version > member.SuspectedVersion); overdue > 0 {
 				expired = append(expired, member.ID)
 			}
 		case current.getHealth(index) == placement.Down:
@@ -64,11 +64,16 @@ func (m *membership) evictMembers(ctx context.Context, current *view, suspicions
 
 // getEvictionDelay returns the time that a suspect gets to object. On a slow store that is longer, unless its
 // connections fail without a timeout: its machine then reports that the process has exited.
-func (t *peerTable) getEvictionDelay(id MemberID) time.Duration {
+// Most of the increase is for lost races, so it needs hasRosterChanged since the suspicion.
+func (t *peerTable) getEvictionDelay(id MemberID, hasRosterChanged bool) time.Duration {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
+	minDelay := policy.EvictionDelay.GetDuration(policy.ReferenceRoundTrip)
 	if p := t.peers[id]; p != nil && !p.unreachableAt.IsZero() && !p.hasTimedOut && !p.repliedAt.IsZero() && !t.IsIsolated() {
-		return policy.EvictionDelay.GetDuration(policy.ReferenceRoundTrip)
+		return minDelay
+	}
+	if !hasRosterChanged && !t.IsIsolated() {
+		return max(minDelay, t.store.GetDelay(policy.UncontendedEvictionDelay))
 	}
 	return t.store.GetDelay(policy.EvictionDelay)
 }

@@ -94,6 +94,23 @@ func TestKilledMemberIsEvictedInAboutTwelveSecondsOnSlowStore(t *testing.T) {
 	})
 }
 
+// The connections to a lost machine time out, as those to a live member behind a cut do.
+func TestLostMachineIsEvictedWithoutTimeForRacesOnSlowStore(t *testing.T) {
+	const maxEvictionTime = 20 * time.Second
+	runFleet(t, 5, func(t *testing.T, f *testFleet) {
+		for _, member := range f.instances {
+			member.storeDelay.Store(int64(320 * time.Millisecond))
+		}
+		time.Sleep(10 * time.Minute) // The latency estimates adapt.
+		f.instances[0].node.SetCut(true, true)
+		f.instances[0].isStoreCut.Store(true)
+		evictionTime := f.waitForRoster(f.instances[1:], time.Minute)
+		if t.Logf("evictionTime=%v", evictionTime); evictionTime > maxEvictionTime {
+			t.Errorf("evictionTime=%v, expected at most %v", evictionTime, maxEvictionTime)
+		}
+	})
+}
+
 func TestJoinSlotsAreReusedEvenIfCorrupt(t *testing.T) {
 	runFleet(t, 0, func(t *testing.T, f *testFleet) {
 		for slot := range joinSlotCount {
