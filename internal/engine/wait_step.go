@@ -17,11 +17,19 @@ type waitSteps struct {
 	*storeio.Client
 	// slots has one value per running step. The others queue in order of arrival, with shallow stacks.
 	slots chan struct{}
+	// exemptions has one value per slow step that keeps its slot. They leave most slots to the others.
+	exemptions chan struct{}
 }
 
 func newWaitSteps(client *storeio.Client) *waitSteps {
-	return &waitSteps{client, make(chan struct{}, policy.MaxWaitRunCount)}
+	return &waitSteps{client, make(chan struct{}, policy.MaxWaitRunCount), make(chan struct{}, maxExemptStepCount)}
 }
+
+const (
+	// maxExemptStepCount slow steps are preempted only after exemptTimeoutFactor more timeouts.
+	maxExemptStepCount  = policy.MaxWaitRunCount / 8
+	exemptTimeoutFactor = 16
+)
 
 // errPreempted cancels a slow step while all slots are taken. The waits on one stalled partition would otherwise block all others.
 var errPreempted = errors.New("the step of a wait has yielded its slot")
@@ -63,6 +71,7 @@ func (w *waitSteps) runInSlot(ctx context.Context, timeout policy.Timeout, run f
 		defer cancel(nil)
 		defer context.AfterFunc(lifetime, func() { cancel(nil) })()
 		defer time.AfterFunc(w.GetDelay(timeout), func() {
+			w.waitWhileExempt(ctx, exemptTimeoutFactor*w.GetDelay(timeout))
 			for len(w.slots) < cap(w.slots) && ctx.Err() == nil {
 				_ = background.SleepFor(ctx, policy.NotificationTimeout) // The loop condition checks ctx.
 			}
@@ -74,6 +83,16 @@ func (w *waitSteps) runInSlot(ctx context.Context, timeout policy.Timeout, run f
 		}
 		return err
 	}, w.reportWaitPanic)
+}
+
+// waitWhileExempt returns at once if no exemption is free, and otherwise after duration or at the end of ctx.
+func (w *waitSteps) waitWhileExempt(ctx context.Context, duration time.Duration) {
+	select {
+	case w.exemptions <- struct{}{}:
+		_ = background.SleepFor(ctx, duration) // The caller checks ctx.
+		<-w.exemptions
+	default:
+	}
 }
 
 func (w *waitSteps) reportWaitPanic(stack []byte) {

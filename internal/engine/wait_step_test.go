@@ -22,10 +22,17 @@ func runSlowWait(ctx context.Context, db *ledger.DB, runDuration time.Duration) 
 	})
 }
 
+func TestFewSlowWaitsAreNotRestartedWhileOthersUseAllSlots(t *testing.T) {
+	runSlowWaitsBesideFastOnes(t, 4, t.Errorf)
+}
+
 func TestSlowWaitsAreNotRestartedWhileOthersUseAllSlots(t *testing.T) {
+	runSlowWaitsBesideFastOnes(t, policy.MaxWaitRunCount, knownbug.ExpectFailure(t, "stale-waits").Errorf)
+}
+
+func runSlowWaitsBesideFastOnes(t *testing.T, slowWaitCount int, reportDelay func(format string, arguments ...any)) {
 	const runDuration, maxDuration = 5 * time.Second, 6 * time.Second
 	synctest.Test(t, func(t *testing.T) {
-		bug := knownbug.ExpectFailure(t, "stale-waits")
 		db := ledgertest.NewDatabase(t).OpenPeers(1)[0].DB
 		var fastWaits sync.WaitGroup
 		defer fastWaits.Wait()
@@ -43,7 +50,7 @@ func TestSlowWaitsAreNotRestartedWhileOthersUseAllSlots(t *testing.T) {
 		}
 		var slowWaits sync.WaitGroup
 		startedAt := time.Now()
-		for range policy.MaxWaitRunCount {
+		for range slowWaitCount {
 			slowWaits.Go(func() {
 				if err := runSlowWait(ctx, db, runDuration); err != nil {
 					t.Error(err)
@@ -51,7 +58,7 @@ func TestSlowWaitsAreNotRestartedWhileOthersUseAllSlots(t *testing.T) {
 			})
 		}
 		if slowWaits.Wait(); time.Since(startedAt) > maxDuration {
-			bug.Errorf("the slow waits took %v, expected at most %v", time.Since(startedAt), maxDuration)
+			reportDelay("the slow waits took %v, expected at most %v", time.Since(startedAt), maxDuration)
 		}
 	})
 }
