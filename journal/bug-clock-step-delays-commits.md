@@ -23,8 +23,12 @@ Meanwhile a member's time stands still, which its next selections count as furth
 
 | Option | Verdict |
 | --- | --- |
-| A time that stands still starts no further transition, here or through a reference's reading | Not built. It would save up to 2 s and seems safe, but changes a rule of the timestamp order, and still misses the target |
+| A time that stands still starts no further transition, here or through a reference's reading | Built and discarded. Steps of 0.5, 1 and 1.9 s took 4.4, 4.9 and 5.8 s instead of 4.8, 5.8 and 7.6 s. It is not safe as it is: see below |
 | A reference reports its former time for a minute after a step | Not built. After a step that corrects the clocks, members would disagree with store-only instances for that minute |
 | Members keep their time while no majority of the references agrees | Not built. It would avoid both changes, but a member that joins meanwhile must adopt the kept time, and clocks that never agree need a bound on its drift |
+
+A member that notices the change 2 s after the references has timestamps ahead of the new time for up to 4 s after they have noticed it. A member that joins after their 3 s learns that only from their
+prolonged transition, so without it its commit could get a lower timestamp than an acknowledged one. That is by reasoning, and no test shows it. References would have to report ended transitions, which version 0.5 ignores.
+Even then, a sample, the transition and the step add up to 6 s. Only a time that never moves back can meet the target at every step.
 
 **Tests.** `TestCommitsOfLargeFleetWaitUnderFiveSecondsAfterClockStep` and `TestTransitionOutlastsSamplesOfEarlierVersion`. `TestCommitsRecoverWithinFiveSecondsAfterClocksStepBack` is the expected failure.

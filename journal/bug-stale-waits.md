@@ -102,8 +102,9 @@ But one read that covers many heads, as it does after splits, was validated head
 The bold real runs probably have the same cause: their faults leave no stale agent in virtual time, and the queue drained in the longer run. A CPU profile showed no dominant function.
 No fix was attempted. `TestWaitsAreCurrentOnInstancesWithoutSpareCPU` is the expected failure: with 0.004 cores per instance about 4,300 of 4,500 agents are stale, and none with 0.1.
 Its instances fail their other calls too. I found no CPU limit at which only the waits fail.
+No scheduling can pass that test: at the model's 150 µs per operation, one run of each of an instance's 1,500 waits takes 56 s on 0.004 cores, and the test lasts 17 s (computed).
 
-**A wait whose run takes seconds is restarted while other waits use all slots.** An independent model-run check of recorded requests saw range waits that were 10 s late,
+**More than four waits whose runs take seconds are restarted while other waits use all slots.** An independent model-run check of recorded requests saw range waits that were 10 s late,
 with at most 600 waits per instance, peer cuts, and a load of up to 120 on 32 cores. In a build that traced each wait, the late waits that I examined were not idle: no wake-up was lost.
 A read transaction over busy partitions took seconds. It was cancelled after about 1, 2 and 4 s, and slept for up to 2 s each time. Members also refused its calls, which have the lowest priority.
 `TestSlowWaitsAreNotRestartedWhileOthersUseAllSlots` is the expected failure: a run of 5 s ends after 25 s.
@@ -117,3 +118,15 @@ A read transaction over busy partitions took seconds. It was cancelled after abo
 
 The last five pairs ran at the same time. Without cancellation, single steps made no progress for over 12 s, while plain reads took at most about 300 ms at the median. The cause is not established.
 More running steps may deepen the overload of the members, or the cancellation may hide a call that stalls. Nothing has run on an idle machine.
+
+**Second attempt, and a partial fix.** In the load, three members each had 400 range waits, half of them over several busy partitions, and a commit woke them every 4 s. As real processes, they shared one core
+with a writer and a fourth such member, which was frozen four times for 4 s. Each run lasted 45 s and had about 12,500 waits. Each variant ran at the same time as the code without it.
+
+| Variant | Runs | Waits over 10 s late: without, with | A member's median delay in s: without, with |
+| --- | --- | --- | --- |
+| 32 slow steps move to further slots | 8 | 195, 184 | 0.6 to 2.2, 1.1 to 2.7 |
+| **Four slow steps keep their slots**, for at least 16 more timeouts | 3 | 25, 5 | 0.9 to 1.4, 0.9 to 1.5 |
+
+In virtual time, with peer cuts and without CPU time, further slots halved the p99 delay: 0.8 to 1.2 s instead of 1.5 to 2.4 s, in four runs each. No wait was over 5.5 s late there, so I found no call that stalls.
+On one core they raised the median and left the tail, so the late waits are probably short of CPU time. The chosen variant adds no running step, and its difference above is within the noise.
+It fixes one slow closure beside many busy waits (`TestFewSlowWaitsAreNotRestartedWhileOthersUseAllSlots`). **Cost.** Waits on a stalled partition can hold an eighth of the slots for 8 s.

@@ -25,3 +25,24 @@ is an expected failure with that timeout. It replaces `TestCutExaminesNoSampleOf
 
 With write access, two passes must fit into the second for which a barrier may delay a writer. `TestReadWhosePassesOutlastBarriersSucceeds` is an expected failure at 3,500 partitions.
 Releasing all barriers with one PUT of the timestamp oracle would leave one pass. That was not tried.
+
+**Fourth attempt, discarded.** Each barrier counts from its own PUT, and both passes go in key order. So one pass must fit into the second, and its length is the count of partitions divided by the requests in flight.
+In virtual time at 50 ms per request, with ten writers and a timeout of 15 s, one run each:
+
+| Partitions | 256 requests at once | 512 |
+| --- | --- | --- |
+| 3,500 | 9.7 s | 7.9 s |
+| 5,000 | Timeout | 13.5 s |
+| 7,000 | Timeout | Timeout |
+
+512 is every connection of the instance, so its commits would queue behind the read, and that rate takes a whole core. It also only moves the limit.
+
+**Why no reader alone can fix it.** The answer must be the state of one instant in the order of the flips, because narrow readers see that order. A GET shows only that a flip precedes its reply, or follows its request.
+Two flips in different heads during one pass therefore have no known order, and the reader cannot know in advance which heads to sample more often. So writers must either stop for one pass, or record their order.
+
+| Option | Verdict |
+| --- | --- |
+| Barriers that last as long as the pass | Not built. One read would stop the writers of thousands of partitions for many seconds, and version 0.5 waits for 1 s at most |
+| A fence that makes all commits flip in one head during the read, which orders them | Not built. It needs no pause, but changes the commit protocol, and limits the fleet to the commits of one head |
+
+Both need write access. A reader without it can use only an explicit `AsOf`, which has the order of the timestamps.
