@@ -91,17 +91,15 @@ type exportFloor struct {
 	ElementCount uint64                `json:"element_count,omitempty"`
 	Infix        []byte                `json:"infix_base64,omitempty"`
 	Records      keyrange.RecordFilter `json:"records,omitempty"`
-
-	MaxPositionTimestamp uint64 `json:"max_position_timestamp,omitempty"`
 }
 
 func encodeFloor(floor head.HistoryFloor) *exportFloor {
 	removal, pattern := head.EncodeRemoval(floor.Removal, floor.Pattern)
-	return &exportFloor{[]byte(floor.Keys.Start), []byte(floor.Keys.End), floor.Timestamp, removal, pattern.Offset, pattern.ElementCount, []byte(pattern.Infix), pattern.Records, floor.MaxPositionTimestamp}
+	return &exportFloor{[]byte(floor.Keys.Start), []byte(floor.Keys.End), floor.Timestamp, removal, pattern.Offset, pattern.ElementCount, []byte(pattern.Infix), pattern.Records}
 }
 
 func decodeFloor(line *exportFloor) head.HistoryFloor {
-	floor := head.HistoryFloor{Keys: keyrange.Range{Start: string(line.Start), End: string(line.End)}, Timestamp: line.Timestamp, MaxPositionTimestamp: line.MaxPositionTimestamp}
+	floor := head.HistoryFloor{Keys: keyrange.Range{Start: string(line.Start), End: string(line.End)}, Timestamp: line.Timestamp}
 	pattern := keyrange.Pattern{Offset: line.Offset, ElementCount: line.ElementCount, Infix: string(line.Infix), Records: line.Records}
 	floor.Removal, floor.Pattern = head.DecodeRemoval(line.Removal, pattern, floor.Keys)
 	return floor

@@ -128,7 +128,7 @@ func (s *StreamImport) findGap(prefix string, stored *streams.Summary, view *par
 		gap = streams.GetFirstPosition(prefix, lastTimestamp+1)
 	}
 	// An erasure here may have destroyed events that are later than the export.
-	erasedEnd := streams.GetFirstPosition(prefix, min(view.HistoryFloors.GetErasedPositionTimestamp(end), view.MaxPurgedTimestamp)+1)
+	erasedEnd := streams.GetFirstPosition(prefix, min(view.HistoryFloors.GetErasureTimestamp(end), view.MaxPurgedTimestamp)+1)
 	if exported.lastPosition != "" && erasedEnd > end && !stored.HasVersionBelow(end) {
 		gap = erasedEnd
 	}

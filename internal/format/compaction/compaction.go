@@ -26,7 +26,6 @@ type Step struct {
 	lastStream string
 	// lastValueKey is the key of the last value that the purge has reached.
 	lastValueKey string
-	hasFormat4   bool
 
 	// Result and ReleasedValues, the external values that no version references any more, are set by EditTrees.
 	Result         head.Compaction
@@ -50,7 +49,7 @@ func ListSteps(h *head.Head) (steps []*Step) {
 		if h.RefusesRemoval(purge.Removal) {
 			purge.Ranges = nil // The step ends the purge.
 		}
-		s := &Step{purge: purge, hasFormat4: h.HasFormat(codec.Format4), Result: head.Compaction{PurgeNumber: uint64(index + 1)}}
+		s := &Step{purge: purge, Result: head.Compaction{PurgeNumber: uint64(index + 1)}}
 		steps = append(steps, s.setKeys(len(purge.Ranges), func(index int) (keyrange.Range, string) { return purge.Ranges[index], purge.Cursor }))
 	}
 	if len(steps) > 0 && (len(h.RangeDeletions) == 0 || h.TreeVersion%2 == 1) {

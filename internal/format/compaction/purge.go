@@ -100,12 +100,7 @@ func (s *Step) removeVersion(version, successor *item, rewrite *tree.Rewrite) er
 	}
 	if s.purge.Removal != head.RemovalNone {
 		rewrite.Removed = append(rewrite.Removed, version.Entry)
-		floor := head.HistoryFloor{Timestamp: endTimestamp, Revision: version.Revision}
-		if s.hasFormat4 && s.purge.Removal == head.RemovalErased && !strings.HasPrefix(version.key, head.IndexEntryPrefix) {
-			_, positionTimestamp, _ := head.ParseAppendKey(version.key)
-			floor.MaxPositionTimestamp = max(positionTimestamp, 1)
-		}
-		s.raiseFloor(version.key, floor)
+		s.raiseFloor(version.key, head.HistoryFloor{Timestamp: endTimestamp, Revision: version.Revision})
 	} else if stub := version.Entry; !stub.IsTombstone() {
 		stub.Value, stub.Flags = "", head.FlagErased
 		rewrite.Replacements = append(rewrite.Replacements, stub)

@@ -23,12 +23,6 @@ type HistoryFloor struct {
 	// Scope is what Keys of a trimmed floor was before a merge restricted it, or zero. It limits eraseFloorBound,
 	// and has no effect on reads. Only a head in format 4 stores it, because no copy has the start key of an absorbed head.
 	Scope keyrange.Range
-	// MaxPositionTimestamp is at least the timestamp in each key of an append that an erasure has removed. If it is 0, Timestamp is. It needs format 4.
-	MaxPositionTimestamp uint64
-}
-
-func (f HistoryFloor) getMaxPositionTimestamp() uint64 {
-	return cmp.Or(f.MaxPositionTimestamp, f.Timestamp)
 }
 
 // loadPattern marks the floor of NewLoadFloor. Without an Infix, it selects every key.
@@ -52,11 +46,7 @@ func (f HistoryFloor) OverlapsRange(keys keyrange.Range) bool {
 
 // RaiseFloor returns f with bounds that are at least those of other.
 func (f HistoryFloor) RaiseFloor(other HistoryFloor) HistoryFloor {
-	f.MaxPositionTimestamp = max(f.getMaxPositionTimestamp(), other.getMaxPositionTimestamp())
 	f.Timestamp, f.Revision, f.StatusBound = max(f.Timestamp, other.Timestamp), max(f.Revision, other.Revision), max(f.StatusBound, other.StatusBound)
-	if f.MaxPositionTimestamp >= f.Timestamp {
-		f.MaxPositionTimestamp = 0
-	}
 	return f
 }
 
@@ -184,16 +174,6 @@ func (floors HistoryFloors) GetErasureTimestamp(key string) (timestamp uint64) {
 	return timestamp
 }
 
-// GetErasedPositionTimestamp bounds the timestamps in the keys of the appends that an erasure of key may have destroyed.
-func (floors HistoryFloors) GetErasedPositionTimestamp(key string) (timestamp uint64) {
-	for _, floor := range floors {
-		if floor.IsErasure() && floor.OverlapsRange(keyrange.ForKey(key)) {
-			timestamp = max(timestamp, floor.getMaxPositionTimestamp())
-		}
-	}
-	return timestamp
-}
-
 // hidesChange reports whether a version that read has missed may have been removed.
 func (floors HistoryFloors) hidesChange(read *Read) bool {
 	return slices.ContainsFunc(floors, func(floor HistoryFloor) bool { return floor.Revision > read.Revision && floor.OverlapsRange(read.Keys) })
@@ -221,16 +201,10 @@ func (h *Head) RaiseHistoryFloors(floors HistoryFloors) {
 // scopeBit, in the stored Removal of a floor, says that its Scope follows.
 const scopeBit StoredRemoval = 1 << 7
 
-// boundBit says that its MaxPositionTimestamp follows.
-const boundBit StoredRemoval = 1 << 6
-
 func putHistoryFloor(e *codec.Encoder, floor HistoryFloor, includesScope bool) {
 	removal, pattern := EncodeRemoval(floor.Removal, floor.Pattern)
 	if includesScope && floor.Scope != (keyrange.Range{}) {
 		removal |= scopeBit
-	}
-	if floor.MaxPositionTimestamp != 0 {
-		removal |= boundBit
 	}
 	e.PutRange(floor.Keys)
 	PutPattern(e, pattern)
@@ -240,22 +214,16 @@ func putHistoryFloor(e *codec.Encoder, floor HistoryFloor, includesScope bool) {
 	if e.PutUint(floor.StatusBound); removal&scopeBit != 0 {
 		e.PutRange(floor.Scope)
 	}
-	if removal&boundBit != 0 {
-		e.PutUint(floor.MaxPositionTimestamp)
-	}
 }
 
 func getHistoryFloor(d *codec.Decoder) HistoryFloor {
 	floor := HistoryFloor{Keys: d.GetRange(), Pattern: GetPattern(d), Timestamp: d.GetUint()}
 	removal := StoredRemoval(d.GetByte())
-	floor.Removal, floor.Pattern = DecodeRemoval(removal&^(scopeBit|boundBit), floor.Pattern, floor.Keys)
+	floor.Removal, floor.Pattern = DecodeRemoval(removal&^scopeBit, floor.Pattern, floor.Keys)
 	if floor.Revision, floor.StatusBound = d.GetUint(), d.GetUint(); removal&scopeBit != 0 {
 		if floor.Scope = d.GetRange(); !floor.Scope.ContainsRange(floor.Keys) {
 			d.RecordError("a history floor exceeds its scope")
 		}
-	}
-	if removal&boundBit != 0 {
-		floor.MaxPositionTimestamp = d.GetUint()
 	}
 	return floor
 }
