@@ -26,3 +26,9 @@ The test now uses such a checkpoint. An older position may still be refused only
 
 A position that is older than the `HistoryAge` is still refused, so the test has its first input again and is expected to fail. Its variant with a recent checkpoint passes under another name.
 The highest timestamp of a removed version would make that input pass, and fail again beside any busier neighbour, so it was not stored.
+
+## A second attempt
+
+Since version 0.5 an erasure removes start keys, so the restriction of each trimmed floor to its partition was tried again. The expected failure and `TestImportedFloorHasNoErasedStartKey` then both passed.
+But a later erasure in the copy left the source's start key in a floor, because it looks only for the start keys of the copy's own heads. `TestErasureInImportedDatabaseLeavesNoStartKeyOfSource` shows that with the attempt, which was therefore discarded.
+A fix needs an erasure that also searches the bounds of floors in heads outside its ranges, and a copy that an earlier release loads would still keep them.

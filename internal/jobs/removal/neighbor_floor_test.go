@@ -238,3 +238,27 @@ func TestImportedFloorHasNoErasedStartKey(t *testing.T) {
 		}
 	})
 }
+
+// The copy has no partition at the source's start key, so its erasure would not find that in a floor.
+func TestErasureInImportedDatabaseLeavesNoStartKeyOfSource(t *testing.T) {
+	runInDatabase(t, func(t *testing.T, d *database) {
+		const erasedKey = "jobs/secret@test"
+		for _, key := range []string{"jobs/b", erasedKey, "jobs/t"} {
+			d.putKey(key)
+		}
+		d.splitAt(erasedKey)
+		d.putKey("jobs/t")
+		d.trimJobs()
+		var export bytes.Buffer
+		ctx, store := t.Context(), memstore.NewStore()
+		d.requireError(getError(admin.ExportRecords(ctx, d.db, &export, admin.ExportOptions{History: true})), nil)
+		d.requireError(getError(admin.ImportRecords(ctx, store, bytes.NewReader(export.Bytes()), admin.ImportOptions{JobID: jobtest.NewID()})), nil)
+		imported, err := ledger.OpenDatabase(ctx, store)
+		d.requireError(err, nil)
+		d.requireError(imported.EraseRange(ctx, ledger.KeyRange{Prefix: "jobs/s"}, jobtest.WithNewID()), nil)
+		d.requireError(imported.Close(ctx), nil)
+		if report, err := remnants.SearchStore(ctx, store, secretPattern); err != nil || len(report.ObjectNames) > 0 {
+			t.Errorf("secrets=%v err=%v, expected none in the imported database", report.ObjectNames, err)
+		}
+	})
+}
