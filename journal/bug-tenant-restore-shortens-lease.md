@@ -6,7 +6,9 @@
 
 **Cause.** The job left the unchanged record of the acquisition, and replaced that of the renewal with its earlier value.
 
-**Fix.** A job never replaces one renewal with another. It still inserts and deletes them with their leases.
+**Fix.** A job never replaces a renewal with one that ends earlier. It still inserts and deletes them with their leases.
+
+**Wrong guess.** That the stored renewal is always the later one. An independent test imported a tenant twice, and the destination kept the first, expired renewal (`TestSecondImportExtendsLease`).
 
 **Not built.** A job still ends a lease that the restored state lacks, as an erasure does, and `CheckLease` then fails. Keeping that key unavailable until `ExpiresAt` needs the duration in each renewal, and would block a key whose holder can no longer release it.
 

@@ -2,12 +2,15 @@ package tenant
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"strings"
+	"time"
 
 	"github.com/nuvola-fleet/ledger"
 	"github.com/nuvola-fleet/ledger/internal/catalog"
+	"github.com/nuvola-fleet/ledger/internal/format/recordvalue"
 	"github.com/nuvola-fleet/ledger/internal/format/tree"
 	"github.com/nuvola-fleet/ledger/internal/indexing"
 	"github.com/nuvola-fleet/ledger/internal/jobs"
@@ -119,7 +122,18 @@ var renewalSuffix, _ = tuple.EncodeTuple(tuple.Tuple{true})
 
 // replacesRenewal reports whether change would give a lease an earlier end than its holder has been promised.
 func (w *ParentWriter) replacesRenewal(change *tableChange, stored *tree.Entry) bool {
-	return change.table != nil && !change.IsTombstone() && !stored.IsTombstone() && strings.HasSuffix(change.Key, renewalSuffix) && change.hasLeases(w.Catalog)
+	return change.table != nil && !change.IsTombstone() && !stored.IsTombstone() && strings.HasSuffix(change.Key, renewalSuffix) && change.hasLeases(w.Catalog) &&
+		getLeaseEnd(change.Value).Before(getLeaseEnd(stored.Value))
+}
+
+// getLeaseEnd returns the zero time unless value is a renewal.
+func getLeaseEnd(value string) time.Time {
+	var renewal struct {
+		ExpiresAt time.Time `json:"expires_at"`
+	}
+	value, _ = recordvalue.CutVersion(value)
+	_ = json.Unmarshal([]byte(value), &renewal) // Any other value has no end.
+	return renewal.ExpiresAt
 }
 
 // hasLeases reports whether c marks the table of change as a lease table.

@@ -82,3 +82,17 @@ func TestTenantJobDoesNotShortenLease(t *testing.T) {
 		})
 	}
 }
+
+func TestSecondImportExtendsLease(t *testing.T) {
+	runInDatabase(t, func(source *fixture) {
+		ctx, destination := source.t.Context(), newFixture(source.t)
+		destination.requireError(getError(leases.AcquireLease(ctx, destination.db, "other", "holder", time.Hour)), nil)
+		lease, err := leases.AcquireLease(ctx, source.db, "acme", "holder", time.Hour)
+		source.requireError(err, nil)
+		destination.requireError(destination.newImport(source.exportParent())(destination.db, "first"), nil)
+		time.Sleep(2 * time.Hour)
+		source.requireError(getError(leases.RenewLease(ctx, source.db, lease)), nil)
+		destination.requireError(destination.newImport(source.exportParent())(destination.db, "second"), nil)
+		destination.requireError(getError(leases.AcquireLease(ctx, destination.db, "acme", "second", time.Hour)), table.ErrLeaseHeld)
+	})
+}
