@@ -86,14 +86,17 @@ func hasAllMembers(known, stored any, isRefused func() bool) bool {
 	return known != nil || slices.Contains([]any{nil, false, json.Number("0"), ""}, stored)
 }
 
-// readsMember reports whether the type refuses an array in place of a member, and accepts it under an unknown name.
+// readsMember reports whether the type refuses an array in place of a member, and does not just refuse every array.
 func readsMember(object map[string]any, name string, isRefused func() bool) bool {
-	member, unknownName := object[name], name+"\x00"
-	object[name] = []any{true}
-	isRead := isRefused()
-	object[unknownName], object[name] = object[name], member
+	member, array, unknownName := object[name], []any{true}, name+"\x00"
+	refusesMember := func(name string, value any) bool {
+		object[name] = value
+		return isRefused()
+	}
+	isRead := refusesMember(name, array)
+	object[name] = member
 	defer delete(object, unknownName)
-	return isRead && !isRefused()
+	return isRead && refusesMember(unknownName, array) == refusesMember(unknownName, member)
 }
 
 func findMember(members map[string]any, name string) any {

@@ -1,6 +1,7 @@
 package recipes_test
 
 import (
+	"bytes"
 	"crypto/aes"
 	"crypto/cipher"
 	"encoding/json"
@@ -35,6 +36,18 @@ func (o *hostOptions) UnmarshalJSON(data []byte) error {
 	return err
 }
 
+// strictSession refuses every unknown name.
+type strictSession struct {
+	Seen time.Time `json:",omitzero"`
+}
+
+func (s *strictSession) UnmarshalJSON(data []byte) error {
+	type fields strictSession
+	decoder := json.NewDecoder(bytes.NewReader(data))
+	decoder.DisallowUnknownFields()
+	return decoder.Decode((*fields)(s))
+}
+
 func TestEncryptingCodecRefusesFieldInsideOwnDecoder(t *testing.T) {
 	block, err := aes.NewCipher(make([]byte, 32))
 	if err != nil {
@@ -60,5 +73,9 @@ func TestEncryptingCodecRefusesFieldInsideOwnDecoder(t *testing.T) {
 	data, err := recipes.EncryptingCodec[json.RawMessage]{Keys: keys}.EncodeValue(json.RawMessage(`{"Host":"h","ClientKey":"k"}`))
 	if _, decodeErr := (recipes.EncryptingCodec[hostOptions]{Keys: keys}).DecodeValue(data); err != nil || decodeErr == nil {
 		t.Errorf("err=%v decodeErr=%v, expected a refusal of ClientKey", err, decodeErr)
+	}
+	data, err = recipes.EncryptingCodec[json.RawMessage]{Keys: keys}.EncodeValue(json.RawMessage(`{"Seen":"0001-01-01T00:00:00Z"}`))
+	if _, decodeErr := (recipes.EncryptingCodec[strictSession]{Keys: keys}).DecodeValue(data); err != nil || decodeErr != nil {
+		t.Errorf("err=%v decodeErr=%v, expected that the omitted zero is read", err, decodeErr)
 	}
 }
