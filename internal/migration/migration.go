@@ -59,7 +59,7 @@ type upgrade struct {
 
 // Position is how far an upgrade has come. It is safe for concurrent use.
 type Position struct {
-	// Step describes the running step. It is nil before the first.
+	// Step describes the running step. It is nil before the first, and in the final wait, which has no progress.
 	Step atomic.Pointer[string]
 	// HeadCount counts the heads that Step has finished.
 	HeadCount atomic.Int64
@@ -120,6 +120,7 @@ func (u *upgrade) scrubManifests(ctx context.Context) error {
 
 // waitForCachedHeads returns when each listing reads a rewritten head, from which its instance learns of the cursor key.
 func (u *upgrade) waitForCachedHeads(ctx context.Context) error {
+	u.position.Step.Store(nil)
 	return background.SleepFor(ctx, u.partitions.Settings.ReclaimDelay)
 }
 
