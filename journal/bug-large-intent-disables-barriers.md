@@ -21,6 +21,15 @@ barrier's keys. The owner takes those keys from the placed barrier, so no messag
 **Second fix.** A view had one range of complete intents, so over 256 KiB of a large intent between two keys of one read still disabled the barrier. In that case the reply now has only the writes in the barrier's ranges,
 and lists those ranges after the view. Version 0.4 cannot read the list, so this starts with format 3.
 
-**Limit.** A read uses rounds if its own keys have over 256 KiB of large intents.
+**Third fix.** With over 256 KiB of large intents on the read's own keys, no reply can have the view, although the barrier is in place. The reader now takes both samples of
+that head from the store, where an instance's reads share their GETs, and releases that barrier after the second. No message changes.
 
-**Test.** `TestReleaseOfBarrierReturnsViewBesideLargeIntent`. The medians above were not measured again.
+| Ten reads of a range with an intent of 1 MB, beside 200 commits, in virtual time | Before, 11 runs | After, 145 runs |
+| --- | --- | --- |
+| Round trips of the slowest read | 15 to 19 | 7 to 11 |
+| Reads that stored barriers | 3 to 6 | 0 |
+| Round trips of the median commit | 4 | 4 or 5 |
+
+**Cost.** The writers of those keys wait for two GETs more, within the barrier's timeout. A download that outlasts it leaves the read to the rounds, as before.
+
+**Tests.** `TestReleaseOfBarrierReturnsViewBesideLargeIntent` and `TestOwnerBarriersEndReadsOfRangeWithLargeIntent`. The medians of the symptom were not measured again.

@@ -2,8 +2,10 @@ package partition
 
 import (
 	"context"
+	"errors"
 
 	"github.com/nuvola-fleet/ledger/internal/delivery"
+	"github.com/nuvola-fleet/ledger/internal/delivery/peer"
 )
 
 // Barrier selects the requests that an owner delays.
@@ -18,8 +20,18 @@ func (b Barriers) CanPlaceBarrier(start string) bool {
 }
 
 // PlaceBarrier returns the last revision that the owner of the head at start knows behind the barrier. It has no Sequence.
-func (b Barriers) PlaceBarrier(ctx context.Context, start string, placed Barrier) (*View, error) {
-	return b.manager.Peers.PlaceBarrier(ctx, start, placed)
+// isFromStore means that it was too large for the owner's reply. The view is then that of LoadStoredHead.
+func (b Barriers) PlaceBarrier(ctx context.Context, start string, placed Barrier) (view *View, isFromStore bool, err error) {
+	if view, err = b.manager.Peers.PlaceBarrier(ctx, start, placed); !errors.Is(err, peer.ErrViewTooLarge) {
+		return view, false, err
+	}
+	view, err = b.LoadStoredHead(ctx, start)
+	return view, true, err
+}
+
+// LoadStoredHead returns a revision of the head at start that was current during the call. The instance's readers share the GET.
+func (b Barriers) LoadStoredHead(ctx context.Context, start string) (*View, error) {
+	return b.manager.heads.LoadView(ctx, start, b.manager.RequireFresh())
 }
 
 // ReleaseBarriers ends the barriers with id, and returns a revision that was current during the call.

@@ -29,6 +29,8 @@ type barriers struct {
 	// id is that of the barriers at the owners of ownerStarts.
 	id          uint64
 	ownerStarts []string
+	// largeStarts has those of ownerStarts whose views were too large for a reply.
+	largeStarts []string
 
 	// stored is nil, or the last try to store barriers. storedCount counts those.
 	stored      *storedBarriers
@@ -76,6 +78,8 @@ func limitRanges(keys keyrange.Set) keyrange.Set {
 
 // sampleBehindOwnerBarriers samples each target once behind a barrier, and again with its release. If the owners
 // are the only writers, the instant between those two stages is valid. Writers wait only for the slowest PUT in flight.
+//
+// Both samples of a head in largeStarts come from the store, so its release follows the second.
 func (q *cutSearch) sampleBehindOwnerBarriers(ctx context.Context) (hasOwners bool, err error) {
 	b := &q.barriers
 	if hasOwners, err = q.placeOwnerBarriers(ctx); err != nil || !hasOwners {
@@ -83,9 +87,13 @@ func (q *cutSearch) sampleBehindOwnerBarriers(ctx context.Context) (hasOwners bo
 		return false, err
 	}
 	starts := b.ownerStarts
-	b.ownerStarts = nil
+	b.ownerStarts = b.largeStarts
+	defer b.releaseBarriers()
 	q.proposeInstant()
 	return q.callOwners(ctx, len(starts), func(ctx context.Context, index int) (*partition.View, error) {
+		if slices.Contains(b.largeStarts, starts[index]) {
+			return q.reader.Partitions.Barriers.LoadStoredHead(ctx, starts[index])
+		}
 		return q.reader.Partitions.Barriers.ReleaseBarriers(ctx, starts[index], b.id)
 	})
 }
@@ -93,7 +101,7 @@ func (q *cutSearch) sampleBehindOwnerBarriers(ctx context.Context) (hasOwners bo
 // placeOwnerBarriers reports whether it has placed a barrier at the owner of each target.
 func (q *cutSearch) placeOwnerBarriers(ctx context.Context) (bool, error) {
 	b, owners := &q.barriers, q.reader.Partitions.Barriers
-	b.id = q.reader.Settings.GetRandom()
+	b.id, b.largeStarts = q.reader.Settings.GetRandom(), nil
 	delaysCommits := map[string]bool{}
 	// The samples of one stage may have intents with further status objects.
 	for {
@@ -113,12 +121,20 @@ func (q *cutSearch) placeOwnerBarriers(ctx context.Context) (bool, error) {
 				b.ownerStarts = append(b.ownerStarts, t.start)
 			}
 		}
-		isPlaced, err := q.callOwners(ctx, len(targets), func(ctx context.Context, index int) (*partition.View, error) {
+		isFromStore := make([]bool, len(targets))
+		isPlaced, err := q.callOwners(ctx, len(targets), func(ctx context.Context, index int) (view *partition.View, err error) {
 			t := targets[index]
-			return owners.PlaceBarrier(ctx, t.start, partition.Barrier{ID: b.id, Keys: limitRanges(t.keys), DelaysCommits: len(t.statusKeys) > 0, Timeout: b.getTimeout()})
+			placed := partition.Barrier{ID: b.id, Keys: limitRanges(t.keys), DelaysCommits: len(t.statusKeys) > 0, Timeout: b.getTimeout()}
+			view, isFromStore[index], err = owners.PlaceBarrier(ctx, t.start, placed)
+			return view, err
 		})
 		if !isPlaced {
 			return false, err
+		}
+		for index, t := range targets {
+			if isFromStore[index] && !slices.Contains(b.largeStarts, t.start) {
+				b.largeStarts = append(b.largeStarts, t.start)
+			}
 		}
 	}
 }

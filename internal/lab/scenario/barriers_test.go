@@ -155,30 +155,38 @@ func TestOwnerBarrierIgnoresFrozenHead(t *testing.T) {
 	})
 }
 
+// measureReadsBesideCommits reads the prefix a, and returns the sorted round trips of the calls.
 // Each commit is an intent in a, and flips in b or c. All three heads are written back to back.
+func (m *member) measureReadsBesideCommits() (commitRoundTrips, readRoundTrips []int) {
+	const commitCount, readPeriod = 200, 20
+	var group sync.WaitGroup
+	commitRoundTrips, readRoundTrips = make([]int, commitCount), make([]int, commitCount/readPeriod)
+	for index := range commitCount {
+		suffix, prefix := strconv.Itoa(1000+index)+"=1", []string{"b", "c"}[index%2]
+		group.Go(func() {
+			commitRoundTrips[index] = m.measureCommit("a"+suffix, prefix+"1"+suffix, prefix+"2"+suffix)
+		})
+		if time.Sleep(scenario.RoundTrip * 2 / 9); index%readPeriod == readPeriod/2 {
+			readRange := rangeReaders[[]string{"GetRange", "ScanEntries"}[index/readPeriod%2]]
+			group.Go(func() {
+				readRoundTrips[index/readPeriod] = measureRoundTrips(func() { m.startRangeRead(readRange, ledger.Query{Prefix: "a"})() })
+			})
+		}
+	}
+	group.Wait()
+	slices.Sort(commitRoundTrips)
+	slices.Sort(readRoundTrips)
+	return commitRoundTrips, readRoundTrips
+}
+
 func TestOwnerBarriersEndReadsAndDelayCommitsByOneRoundTrip(t *testing.T) {
 	runScenario(t, threePartitions, func(c *cluster) {
 		f := c.openFleet(4)
 		_, reader := f.selectRoles("a", "b", "c")
 		reader.commitValues("a=1", "b=1", "c=1")
-		const commitCount, readPeriod, unloadedRoundTripCount = 200, 20, 4
-		var group sync.WaitGroup
-		commitRoundTrips, readRoundTrips := make([]int, commitCount), make([]int, commitCount/readPeriod)
-		for index := range commitCount {
-			suffix, prefix := strconv.Itoa(1000+index)+"=1", []string{"b", "c"}[index%2]
-			group.Go(func() {
-				commitRoundTrips[index] = reader.measureCommit("a"+suffix, prefix+"1"+suffix, prefix+"2"+suffix)
-			})
-			if time.Sleep(scenario.RoundTrip * 2 / 9); index%readPeriod == readPeriod/2 {
-				readRange := rangeReaders[[]string{"GetRange", "ScanEntries"}[index/readPeriod%2]]
-				group.Go(func() {
-					readRoundTrips[index/readPeriod] = measureRoundTrips(func() { reader.startRangeRead(readRange, ledger.Query{Prefix: "a"})() })
-				})
-			}
-		}
-		group.Wait()
-		slices.Sort(commitRoundTrips)
-		requireAtMost(c.t, "median roundTripCount of a commit", commitRoundTrips[commitCount/2], unloadedRoundTripCount+1)
+		const unloadedRoundTripCount = 4
+		commitRoundTrips, readRoundTrips := reader.measureReadsBesideCommits()
+		requireAtMost(c.t, "median roundTripCount of a commit", commitRoundTrips[len(commitRoundTrips)/2], unloadedRoundTripCount+1)
 		requireAtMost(c.t, "roundTripCount of a read", slices.Max(readRoundTrips), 12)
 		requireEqual(c.t, "storedBarrierCount", reader.getCounter("retries:snapshot"), 0)
 		var barrierCount uint64

@@ -53,3 +53,12 @@ func TestBarrierViewHasWritesOfLargeIntentInEachOfItsRanges(t *testing.T) {
 		requireEqual(l.t, "HasIntentsIn for the span", view.HasIntentsIn(keys.GetSpan()), false)
 	})
 }
+
+// No reply of the owner of a can have the intent's writes in the range.
+func TestOwnerBarriersEndReadsOfRangeWithLargeIntent(t *testing.T) {
+	runWithLargeIntent(t, func(l *largeIntent) {
+		l.caller.commitValues("a=1", "c=1")
+		l.caller.measureReadsBesideCommits()
+		requireEqual(l.t, "storedBarrierCount", l.caller.getCounter("retries:snapshot"), 0)
+	})
+}
