@@ -16,7 +16,7 @@ After the first splits, the estimate was 0.6 to 2.1 s, while most renewals took 
 
 **Cost.** An overloaded instance no longer sheds renewals by their deadlines. A renewal of a long lease is repeated after the operation timeout.
 
-**What stays.** A renewal that takes over two thirds of the duration loses the lease. During the first splits of that table, some take 0.7 to 1.3 s in virtual time.
+**[What stays](bug-first-splits-lose-short-leases.md).** A renewal that takes over two thirds of the duration loses the lease. During the first splits of that table, some take 0.7 to 1.3 s in virtual time.
 Leases of 1 s at 3,000 renewals per second lost 94 to 310 of 960 there before the fix, and 158 and 214 after it. Leases of 1.5 s lost 0 twice, and 0 and 10.
 
 **Test.** `TestRenewalsOfRunWithLeaseHaveNoNearDeadline` failed before. It injects the refusal: a period of slow requests did not leave a high estimate.
