@@ -1,6 +1,6 @@
 # The writers of one quota collapsed
 
-**Fixed in peer mode. In store-only mode the rate is fixed, but an instance can still starve.** A model-run test found it on version 0.5: 300 writers of the manual's quota recipe made 5 commits per second in both modes, and half of the calls failed.
+**Fixed.** A model-run test found it on version 0.5: 300 writers of the manual's quota recipe made 5 commits per second in both modes, and half of the calls failed.
 
 **Cause.** `GetTotal` scans a total's stripes, and the write adds to one of them. Turns existed only for keys that a closure reads singly and
 rewrites with a put. These calls therefore took advisory locks, whose handover takes three round trips.
@@ -34,11 +34,41 @@ with retained intents before that gave 57 to 159, and was dropped. A timeline sh
 
 **Cost.** In peer mode, a run that scans a range and writes in it makes one more call to the owner, to learn whether others take turns there.
 
-**What remains.** The first of those 142 calls had 53 attempts in 29 s, so its instance probably lost every race for that long. No run in virtual time showed it.
-A guess: a racer for a range also loads the nodes that the winner has flushed, and so misses [the winner's pause](bug-hot-record-starves-instances.md).
-With a pause of twice the length, one run had 10,343 commits and no failure, but a call still took 24 s. Another run shared the machine, so that shows little, and the change was not kept.
-The failures belong to [the hot record's known issue](bug-hot-record-collapses.md).
+## One store-only instance starved
+
+The first of those 142 calls had 53 attempts in 29 s. No run in virtual time showed that. A timeline of each turn and PUT on real processes had five causes:
+
+1. After a lost round, the oldest call slept for 160 ms just to count its waiters, while young calls raced at once. It now counts them every 5 ms.
+2. A young call that deferred to older ones slept for up to 5 s in its turn, ahead of calls of its own instance that were 17 s old. Its waiters now divide that wait too.
+3. Turns whose Commits all failed counted as a streak. A loser so paused at the same intervals as [the winner](bug-hot-record-starves-instances.md), and missed its pauses. A loss now ends the streak.
+4. When the loser did win, its PUTs had one or two Commits, and not dozens. Each insert lacked a node that the winner had flushed, and the Commits after it waited without
+   finding their own missing nodes. A run that follows another now prefetches the nodes of its writes.
+5. The loser's scan loads such nodes too, which took 60 to 120 ms of the pause of 160 ms. The pause on a range is now twice as long.
+
+Each figure is one run of 45 s on real processes. The machine had 2 to 10 runnable threads per core, and its load changed, so only the waits are comparable, and only roughly.
+
+| Changes | Longest wait, s | Commits |
+| --- | --- | --- |
+| None | 27, 21, and 24 in a run of 30 s | 9,500 and 12,400 |
+| 1 | 16, 21, 16 | 8,900 to 10,200 |
+| 1 and 3 | 16 | 10,200 |
+| 1, and no backoff below 160 ms. Not kept | 29, 29, with 92 failed calls | 11,800 and 13,200 |
+| 1 and 2 | 21, 19 | 11,500 and 14,400 |
+| 1 to 3 | 17 | 11,200 |
+| 1 to 3, and 5 | 10, 17 | 10,700 |
+| 1 to 3, and a former winner skips the next pause. Not kept | 16, 16, or 13 and 15 with change 5 | 9,600 to 11,600 |
+| 4 | 21, 14 | 14,200 and 14,700 |
+| 1 to 4 | 10, 9, 5, 7 | 15,200 to 20,500 |
+| **All five** | 7, 6, 8, 4 | 14,800 to 19,200 |
+
+No call failed in the other rows. The wrong guess was that a longer pause would do: no change helps much alone. The finder's script then made 19,868 commits, and none failed.
+On a plain hot record, one run each before and after changes 1 to 4 had 15,000 and 18,200 commits on six instances, and 4,900 and 5,700 on thirty. The longest waits stayed at 6 and 22 s.
+
+**Cost.** An instance that keeps a range to itself pauses for 8% of the time instead of 4%. In runs side by side, change 5 cost 2 to 7% of the commits.
+
+**What remains.** The instances still race, so the order among them is random, and the longest wait has no bound other than the timeout.
 
 A range across partitions has no queue. A split cannot divide the total of a string or a large number, but it can divide one without a field.
 
 **Tests.** `TestWritersOfOneQuotaAllCommit` had 135 to 189 failures in 300 calls. `range_turns_test.go` checks counts, pops from both ends, and both kinds of read.
+The five changes have `TestEachBackoffIsDividedAsSoonAsOtherCallsWait`, `TestInstanceThatKeepsLosingHasNoStreak`, `TestChainedCommitsLoadTheirNodesInParallel` and `TestPauseAfterStreakOnRangeIsTwiceAsLong`.

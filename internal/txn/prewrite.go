@@ -14,6 +14,10 @@ import (
 // prewritePlan places the intents of the plan, and returns its Commit. It stores the large
 // values of that and loads what it will need meanwhile, so that it takes one round trip.
 func (a *attempt) prewritePlan(ctx context.Context) (commit *head.Request, err error) {
+	// A Commit that lacks a node delays those that follow it in its queue, so each would find its own missing node one GET later.
+	if len(a.plan.prewrites) > 0 || a.turn.hasPrediction() {
+		a.prefetchReplacedVersions(ctx)
+	}
 	if len(a.plan.prewrites) == 0 {
 		if commit, err = a.prepareCommit(ctx, a.plan.commit); err == nil && a.partitions.Planner.ShouldSearchAhead(a.statusView, len(commit.Reads) > 0) {
 			commit.AbsenceRevision = a.call.findAbsenceRevision(ctx, a.plan.commit)
@@ -22,11 +26,6 @@ func (a *attempt) prewritePlan(ctx context.Context) (commit *head.Request, err e
 	}
 	if !slices.ContainsFunc(a.plan.prewrites, func(p *part) bool { return p.isStackable }) {
 		a.partitions.Planner.AnnounceCommit(a.statusView)
-	}
-	for _, write := range a.plan.commit.writes {
-		if !write.IsUnconditional() && !a.partitions.Planner.IsIndirect(a.statusView) {
-			a.partitions.Prefetcher.PrefetchVersion(ctx, a.statusView, write.Key)
-		}
 	}
 	defer a.lease.startRenewing(a.lease.getRenewalAge())()
 	if err := a.call.confirmErasableReads(ctx); err != nil {
@@ -46,6 +45,15 @@ func (a *attempt) prewritePlan(ctx context.Context) (commit *head.Request, err e
 		return err
 	})
 	return commit, err
+}
+
+// prefetchReplacedVersions starts to load the nodes that this instance needs in order to evaluate the writes of the Commit.
+func (a *attempt) prefetchReplacedVersions(ctx context.Context) {
+	for _, write := range a.plan.commit.writes {
+		if !write.IsUnconditional() && !a.partitions.Planner.IsIndirect(a.statusView) {
+			a.partitions.Prefetcher.PrefetchVersion(ctx, a.statusView, write.Key)
+		}
+	}
 }
 
 // prewriteParts places the intents of parts, in parallel.

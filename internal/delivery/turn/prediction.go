@@ -183,6 +183,7 @@ func (t *Table) predictVersions(m *member) (versions []Version, awaited chan str
 		}
 		source := q.findLastMember(m, true)
 		if source == nil {
+			q.streak.recordFirstTurn(m)
 			continue
 		}
 		if m.isYielding = m.isYielding || m.YieldDelay > 0 && q.streak.checkIsOver(m); m.ReadsStored || m.isYielding {

@@ -16,6 +16,14 @@ type streak struct {
 	factor int
 }
 
+// recordFirstTurn records that m has no predicted version to read. If m has lost, the turns before it were no
+// streak. An instance that paused after those would do so at the same intervals as the winner, and miss all its pauses.
+func (s *streak) recordFirstTurn(m *member) {
+	if m.HasLost {
+		s.startedAt = time.Time{}
+	}
+}
+
 // checkIsOver records that m is about to read a predicted version, and reports whether it has to yield instead.
 func (s *streak) checkIsOver(m *member) bool {
 	now := time.Now()
@@ -31,4 +39,12 @@ func (s *streak) checkIsOver(m *member) bool {
 	}
 	s.startedAt, s.factor = time.Time{}, min(2*factor, maxStreakFactor)
 	return true
+}
+
+// getPauseDuration returns the pause after a streak. Another instance's scan of a range also loads the nodes that this one has flushed.
+func (r *Request) getPauseDuration() time.Duration {
+	if len(r.Ranges) > 0 {
+		return 2 * r.YieldDelay
+	}
+	return r.YieldDelay
 }

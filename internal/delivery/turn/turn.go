@@ -167,18 +167,20 @@ func (t *Table) AcquireTurn(ctx context.Context, request Request, loadView func(
 
 // waitForBackoff delays the turn of m, which has no predicted version to read.
 //
-// The backoff after a lost race suits hundreds of racing instances. The calls that wait behind m do not race, so they shorten it.
+// The backoff after a lost race suits hundreds of racing instances, and so does the wait for older calls. The calls that
+// wait behind m do not race, and may be older than m, so they shorten both. A call that is still too young defers again.
 func (t *Table) waitForBackoff(ctx context.Context, m *member, backoffEnd time.Time) error {
 	startedAt := time.Now()
 	backoff, minDelay := backoffEnd.Sub(startedAt), time.Duration(0)
 	if m.isYielding {
-		minDelay = m.YieldDelay
+		minDelay = m.getPauseDuration()
 	}
-	if m.HasLost && m.YieldDelay > 0 && backoff > m.YieldDelay {
-		if err := background.SleepFor(ctx, m.YieldDelay); err != nil { // The calls that have lost with m queue again meanwhile.
+	// The calls that have lost with m queue again within YieldDelay. Waiting that out would leave the winner's pauses to younger calls.
+	for undivided := backoff; time.Since(startedAt) < min(backoff, m.YieldDelay); {
+		if err := background.SleepFor(ctx, min(t.getDelay(policy.TurnRecheckInterval), backoff-time.Since(startedAt))); err != nil {
 			return err
 		}
-		backoff /= time.Duration(max(t.CountWaiters(&m.Request)/policy.WaitersPerBackoff, 1))
+		backoff = undivided / time.Duration(max(t.CountWaiters(&m.Request)/policy.WaitersPerBackoff, 1))
 	}
 	if delay := time.Until(startedAt.Add(max(backoff, minDelay))); delay > 0 {
 		return background.SleepFor(ctx, delay)

@@ -168,3 +168,67 @@ func TestTurnWaitsWhileQueueHoldsTooManyValueBytes(t *testing.T) {
 		}
 	})
 }
+
+// An instance that sleeps for YieldDelay before each race misses the winner's pauses, which last as long.
+// A call that has not lost has a backoff if it defers to older calls, and some of those may be its waiters.
+func TestEachBackoffIsDividedAsSoonAsOtherCallsWait(t *testing.T) {
+	const backoff, yieldDelay, requeueDelay = 400 * time.Millisecond, time.Duration(policy.YieldDelay), time.Millisecond
+	for waiterCount, expected := range map[int]time.Duration{0: backoff, 2 * policy.WaitersPerBackoff: backoff / 2, 25 * policy.WaitersPerBackoff: backoff / 25} {
+		for _, hasLost := range []bool{false, true} {
+			runWithTable(t, func(f fixture) {
+				request := Request{RewrittenKeys: []string{"key"}, HasLost: hasLost, Backoff: backoff, YieldDelay: yieldDelay, WaitTimeout: time.Hour, TurnTimeout: time.Hour}
+				time.AfterFunc(requeueDelay, func() {
+					for range waiterCount {
+						f.addWaiter(Request{RewrittenKeys: []string{"key"}})
+					}
+				})
+				startedAt := time.Now()
+				if _, err := f.AcquireTurn(f.t.Context(), request, func() (*delivery.View, error) { return f.view, nil }); err != nil || time.Since(startedAt) != expected {
+					t.Errorf("waiterCount=%d hasLost=%v: delay=%v err=%v, expected %v", waiterCount, hasLost, time.Since(startedAt), err, expected)
+				}
+			})
+		}
+	}
+}
+
+// In each round, a call reads the predicted version of one that has none to read. Both then fail, or are withdrawn without a loss.
+func TestInstanceThatKeepsLosingHasNoStreak(t *testing.T) {
+	const yieldDelay = time.Duration(policy.YieldDelay)
+	for _, hasLost := range []bool{false, true} {
+		runWithTable(t, func(f fixture) {
+			hasPaused := false
+			for range 2 * minStreakFactor {
+				startedAt, ids := time.Now(), []tree.TransactionID{{1}, {2}}
+				for _, id := range ids {
+					request := Request{Transaction: id, RewrittenKeys: []string{"key"}, HasLost: hasLost, YieldDelay: yieldDelay, WaitTimeout: time.Hour, TurnTimeout: time.Hour}
+					if _, err := f.AcquireTurn(f.t.Context(), request, func() (*delivery.View, error) { return f.view, nil }); err != nil {
+						t.Fatal(err)
+					}
+					commit := &head.Request{Kind: head.KindCommit, Writes: []head.Write{{Key: "key"}}}
+					commit.Owner.ID = id
+					f.AnnounceWrites(Announcement{commit, announcedDelay}, f.view)
+				}
+				hasPaused = hasPaused || time.Since(startedAt) > 0
+				for _, id := range ids {
+					f.ReleaseTurn(id)
+				}
+				time.Sleep(yieldDelay)
+			}
+			if hasPaused == hasLost {
+				t.Errorf("hasLost=%v: hasPaused=%v, expected %v", hasLost, hasPaused, !hasLost)
+			}
+		})
+	}
+}
+
+func TestPauseAfterStreakOnRangeIsTwiceAsLong(t *testing.T) {
+	runWithTable(t, func(f fixture) {
+		for rangeCount, expected := range []time.Duration{time.Second, 2 * time.Second} {
+			m, startedAt := newMember(Request{Ranges: make([]head.Extent, rangeCount), YieldDelay: time.Second}), time.Now()
+			m.isYielding = true
+			if err := f.waitForBackoff(f.t.Context(), m, startedAt); err != nil || time.Since(startedAt) != expected {
+				t.Errorf("rangeCount=%d: pause=%v err=%v, expected %v", rangeCount, time.Since(startedAt), err, expected)
+			}
+		}
+	})
+}
