@@ -26,6 +26,9 @@ With 16 s of overload, 1 of 76 fleets stayed at 66% before the fix. With it, the
 In 202 later fleets, the lowest ratio from 15 to 20 s was 0.979. Two were slow. In both, the queue was nearly empty in the first 5 s after the overload, and full
 again in the next 5 s: the median poll took 0.2 to 0.3 s and then 0.9 s, and at most 36% of the publishes succeeded. Why it refilled has not been traced.
 
+At `609d50a1`, one fleet on a busy host had only 0.26, with 108 refusals. Of 428 further fleets at `e8cadda1`, the lowest had 0.939. It was not traced, and no earlier commit ran beside them,
+so a regression is not excluded. Version 0.5 had a similar failure in up to 1% of its runs. The test can therefore still fail by chance.
+
 **Cost, not measured.** While commits fail on a slow store, its reads stay a fifth slower. A permanent reduction lowered the publishes on such a store from 91-96% to 86-94%.
 
 **Test.** `TestFailedCommitReducesOverlapAtSteadyHighLatency` checks the rule, but not the engine's call of it.

@@ -129,3 +129,6 @@ The one start whose log I read had a median `publish` of 2.7 s in its first 5 s,
 | --- | --- | --- | --- | --- |
 | `publish` | 100 / 152: two round trips | 146 / 258 | 66 in the prewrite, 69 in the commit, 4 in other peer calls | 143 in the commit and 108 in the prewrite. Two caller machines have a fifth of that time |
 | `poll` | 50 / 79: one round trip | 77 / 156 | 72 in the read of the head | The same two machines |
+
+**On one machine,** `e8cadda1` alternated three times with `e3397aa0`, which precedes the fixes to turns, snapshots and memory. In peer mode, `publish` had a p99 of 201, 208 and 196 against 225, 209 and 199.
+Its median and its CPU time per operation were within the range of the earlier commit, or just below it.

@@ -62,6 +62,9 @@ func TestErasedStartKeyKeepsFloorOfFormat3WithinItsScope(t *testing.T) {
 	if getMinTimestamp("kkey/05") != timestamp || slices.Contains(h.ListFloorBounds(), boundary) {
 		t.Fatalf("floors=%+v, expected one that covers kkey/05, without the bound %q", h.HistoryFloors, boundary)
 	}
+	if getMinTimestamp("kkey/00") != 0 || getMinTimestamp("kkez") != 0 {
+		t.Fatalf("floors=%+v, expected none outside [kkey/01, kkez)", h.HistoryFloors)
+	}
 	if actual := getMinTimestamp("kkey/08"); actual != 0 {
 		bug.Errorf("floor outside the scope after the erasure = %d, expected 0", actual)
 	}
