@@ -16,6 +16,11 @@
 
 **Test.** `TestTenantJobDoesNotShortenLease` fails without the fix.
 
+## What is open
+
+The rule needs the catalog's mark of a lease table, which an import does not set. An independent test imported a newer and then an older export into a new database, and a contender acquired the key 20 s early.
+No fix was tried. The export could carry the mark, as it carries the decoders of indexes. `TestImportDoesNotShortenLeaseOfImportedTable` is expected to fail.
+
 ## A related lead, refuted
 
 `writeRenewal` takes `min_expires_at` from the instance's time and not from the store's. That is [deliberate](bug-lease-passes-before-expires-at.md): the store's time is known only to a second.

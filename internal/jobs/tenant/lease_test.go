@@ -9,6 +9,7 @@ import (
 	"github.com/nuvola-fleet/ledger/admin"
 	"github.com/nuvola-fleet/ledger/internal/catalog"
 	"github.com/nuvola-fleet/ledger/internal/engine"
+	"github.com/nuvola-fleet/ledger/internal/lab/knownbug"
 	"github.com/nuvola-fleet/ledger/table"
 )
 
@@ -94,5 +95,25 @@ func TestSecondImportExtendsLease(t *testing.T) {
 		source.requireError(getError(leases.RenewLease(ctx, source.db, lease)), nil)
 		destination.requireError(destination.newImport(source.exportParent())(destination.db, "second"), nil)
 		destination.requireError(getError(leases.AcquireLease(ctx, destination.db, "acme", "second", time.Hour)), table.ErrLeaseHeld)
+	})
+}
+
+// No write with the lease table's declaration has marked it in the destination's catalog.
+func TestImportDoesNotShortenLeaseOfImportedTable(t *testing.T) {
+	bug := knownbug.ExpectFailure(t, "tenant-restore-shortens-lease")
+	runInDatabase(t, func(source *fixture) {
+		ctx, destination := source.t.Context(), newFixture(source.t)
+		lease, err := leases.AcquireLease(ctx, source.db, "acme", "holder", time.Hour)
+		source.requireError(err, nil)
+		earlier := source.exportParent()
+		time.Sleep(2 * time.Hour)
+		source.requireError(getError(leases.RenewLease(ctx, source.db, lease)), nil)
+		destination.requireError(destination.newImport(source.exportParent())(destination.db, "later"), nil)
+		destination.requireError(destination.newImport(earlier)(destination.db, "earlier"), nil)
+		if _, err := leases.AcquireLease(ctx, destination.db, "acme", "second", time.Hour); err == nil {
+			bug.Errorf("a second holder has acquired the key, expected ErrLeaseHeld")
+		} else {
+			destination.requireError(err, table.ErrLeaseHeld)
+		}
 	})
 }
