@@ -132,3 +132,8 @@ The one start whose log I read had a median `publish` of 2.7 s in its first 5 s,
 
 **On one machine,** `e8cadda1` alternated three times with `e3397aa0`, which precedes the fixes to turns, snapshots and memory. In peer mode, `publish` had a p99 of 201, 208 and 196 against 225, 209 and 199.
 Its median and its CPU time per operation were within the range of the earlier commit, or just below it.
+
+## The fifth run
+
+**Questions.** Does the final code of this version keep the steady state and the faults' figures at full size? Which allocation takes an instance above 256 MiB when all instances start on a loaded database, and has its fix held?
+Do the flapping members and the loss of a storage node, which last ran at `d717700d`, still pass? One machine cannot hold 600 instances or 2 billion records, and the models have passed wrongly before.
