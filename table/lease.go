@@ -9,6 +9,7 @@ import (
 	"github.com/nuvola-fleet/ledger"
 	"github.com/nuvola-fleet/ledger/internal/base/failure"
 	"github.com/nuvola-fleet/ledger/internal/engine"
+	"github.com/nuvola-fleet/ledger/internal/format/recordvalue"
 )
 
 // Errors of leases, to be tested with errors.Is.
@@ -49,14 +50,7 @@ type leaseKey[K any] struct {
 	IsRenewal bool
 }
 
-type leaseRecord struct {
-	Holder   string        `json:"holder,omitempty"`
-	Duration time.Duration `json:"duration_ns,omitempty"`
-	// The clocks of the holder and the store bound the end of Duration from both sides. A contender waits
-	// for ExpiresAt, the upper bound, unless it measures Duration itself. The application gets the lower bound.
-	ExpiresAt    time.Time `json:"expires_at,omitzero"`
-	MinExpiresAt time.Time `json:"min_expires_at,omitzero"`
-}
+type leaseRecord = recordvalue.Lease
 
 // NewLeaseTable declares a table of leases. It shares its name space with other tables. K is any type that package tuple supports.
 func NewLeaseTable[K any](name string, options ...Option) *LeaseTable[K] {

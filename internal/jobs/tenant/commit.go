@@ -2,15 +2,10 @@ package tenant
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
-	"strings"
-	"time"
 
 	"github.com/nuvola-fleet/ledger"
-	"github.com/nuvola-fleet/ledger/internal/catalog"
-	"github.com/nuvola-fleet/ledger/internal/format/recordvalue"
 	"github.com/nuvola-fleet/ledger/internal/format/tree"
 	"github.com/nuvola-fleet/ledger/internal/indexing"
 	"github.com/nuvola-fleet/ledger/internal/jobs"
@@ -19,7 +14,6 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/transfer"
 	"github.com/nuvola-fleet/ledger/internal/txn"
 	"github.com/nuvola-fleet/ledger/table/tabletype"
-	"github.com/nuvola-fleet/ledger/tuple"
 )
 
 // commitBatch commits groups in as many transactions as the values that they replace need.
@@ -66,16 +60,23 @@ func (w *ParentWriter) writeChanges(batch *jobs.Batch, changes []tableChange) (w
 	if err != nil {
 		return 0, err
 	}
-	state, isInsertion := indexing.GetRunState(batch.Run), true
-	var insertedKeys []string
+	var written []tableChange
+	var replaced []tree.Entry
 	for position, change := range changes {
 		if isWritten, err := w.isChangeWritten(batch.Context, &change, &keyStates[position]); err != nil {
 			return 0, err
-		} else if !isWritten {
-			continue
+		} else if isWritten {
+			written, replaced = append(written, change), append(replaced, keyStates[position].Stored)
 		}
-		writeCount, isInsertion = writeCount+1, isInsertion && keyStates[position].Stored.IsTombstone()
-		if keyStates[position].Stored.IsTombstone() && w.Parent.GetLogKeys().ContainsKey(change.Key) {
+	}
+	if err := w.keepLiveLeases(batch, written, replaced); err != nil {
+		return 0, err
+	}
+	state, isInsertion := indexing.GetRunState(batch.Run), true
+	var insertedKeys []string
+	for position, change := range written {
+		writeCount, isInsertion = writeCount+1, isInsertion && replaced[position].IsTombstone()
+		if replaced[position].IsTombstone() && w.Parent.GetLogKeys().ContainsKey(change.Key) {
 			insertedKeys = append(insertedKeys, change.Key)
 		}
 		write := transfer.NewWrite(&change.Entry)
@@ -106,7 +107,7 @@ func (w *ParentWriter) isChangeWritten(ctx context.Context, change *tableChange,
 		// The record of a commit stays, and replaces that of a failed call.
 		return txn.OutranksRecord(&change.Entry, &state.Stored), nil
 	case state.IsWritable():
-		return !w.replacesRenewal(change, &state.Stored), nil
+		return true, nil
 	}
 	switch isLease, err := w.isLeaseRecord(ctx, change); {
 	case isLease || err != nil:
@@ -115,41 +116,4 @@ func (w *ParentWriter) isChangeWritten(ctx context.Context, change *tableChange,
 		return false, fmt.Errorf("%w: it has written or deleted %s since the start of the job", ErrParentChanged, w.Parent.DescribeRecord(change.Key))
 	}
 	return false, fmt.Errorf("%w: versions of %s since the start of the job may be missing", ledger.ErrHistoryUnavailable, w.Parent.DescribeRecord(change.Key))
-}
-
-// renewalSuffix ends the key of the record that has the end of a lease. See table.LeaseTable.
-var renewalSuffix, _ = tuple.EncodeTuple(tuple.Tuple{true})
-
-// replacesRenewal reports whether change would give a lease an earlier end than its holder has been promised.
-func (w *ParentWriter) replacesRenewal(change *tableChange, stored *tree.Entry) bool {
-	return change.table != nil && !change.IsTombstone() && !stored.IsTombstone() && strings.HasSuffix(change.Key, renewalSuffix) && change.hasLeases(w.Catalog) &&
-		getLeaseEnd(change.Value).Before(getLeaseEnd(stored.Value))
-}
-
-// getLeaseEnd returns the zero time unless value is a renewal.
-func getLeaseEnd(value string) time.Time {
-	var renewal struct {
-		ExpiresAt time.Time `json:"expires_at"`
-	}
-	value, _ = recordvalue.CutVersion(value)
-	_ = json.Unmarshal([]byte(value), &renewal) // Any other value has no end.
-	return renewal.ExpiresAt
-}
-
-// hasLeases reports whether c marks the table of change as a lease table.
-func (change *tableChange) hasLeases(c *catalog.Catalog) bool {
-	stored := c.Tables[change.table.Name]
-	return stored != nil && stored.HasLeases
-}
-
-// isLeaseRecord reads the current catalog if necessary, because the writer of a later commit may have marked the table since the job's plan.
-func (w *ParentWriter) isLeaseRecord(ctx context.Context, change *tableChange) (bool, error) {
-	if change.table == nil {
-		return false, nil
-	}
-	if c := catalog.GetCatalogCache(w.Engine).Newest.Load(); c != nil && change.hasLeases(c) {
-		return true, nil
-	}
-	c, err := catalog.LoadCatalog(ctx, w.Engine)
-	return err == nil && change.hasLeases(c), err
 }

@@ -133,7 +133,11 @@ func (e *parentEncoder) beginCollection(record *ParentRecord) error {
 		return nil
 	}
 	line := e.selectCollection(record)
-	line.Indexes = formatDecoders(e.catalog.Tables[line.Collection.Name], record.indexes)
+	table := e.catalog.Tables[line.Collection.Name]
+	line.Indexes = formatDecoders(table, record.indexes)
+	if e.kind == tabletype.KindTable && table != nil && table.HasLeases {
+		line.Indexes[leasesField] = []json.RawMessage{}
+	}
 	return e.lines.EncodeMetadata(line)
 }
 

@@ -112,6 +112,7 @@ func (p *ParentParser) parseCollection(line *parentLine) error {
 		return nil
 	}
 	table := catalog.NewStoredDeclaration(info)
+	table.HasLeases = line.Indexes[leasesField] != nil
 	if err := parseDecoders(table, line); err != nil {
 		return err
 	}

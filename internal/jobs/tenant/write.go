@@ -79,8 +79,12 @@ func (w *ParentWriter) addExportedTable(exported *catalog.TableDeclaration) erro
 	if schema.GetTableState(w.Catalog, exported.Name) == schema.TargetDropping {
 		return exported.NewDroppedError()
 	}
-	if stored := w.Catalog.Tables[exported.Name]; stored.KeyType != exported.KeyType {
+	stored := *w.Catalog.Tables[exported.Name]
+	if stored.KeyType != exported.KeyType {
 		return fmt.Errorf("%w: table %q has the key %s in the export, and %s in the database", catalog.ErrSchemaMismatch, exported.Name, exported.KeyType, stored.KeyType)
+	}
+	if exported.HasLeases && !stored.HasLeases {
+		stored.HasLeases, w.Catalog.Tables[exported.Name] = true, &stored
 	}
 	return nil
 }
@@ -196,7 +200,8 @@ func (w *ParentWriter) bindTables(batch []tableChange) (err error) {
 			continue
 		}
 		if last == nil || last.Name != stored.Name {
-			stored.HasCopiedValues = true
+			// The commit records a mark that only the export has.
+			stored.HasCopiedValues, stored.HasLeases = true, w.Catalog.Tables[stored.Name].HasLeases
 			stored.ComputeValues = func(record tree.Entry, indexes []*catalog.BoundIndex) ([][]string, error) {
 				return findIndexValues(batch, record, indexes)
 			}
