@@ -13,6 +13,8 @@ import (
 
 	"github.com/nuvola-fleet/ledger"
 	"github.com/nuvola-fleet/ledger/admin"
+	"github.com/nuvola-fleet/ledger/internal/clock"
+	"github.com/nuvola-fleet/ledger/internal/engine"
 	"github.com/nuvola-fleet/ledger/internal/lab/sim/workload"
 	"github.com/nuvola-fleet/ledger/objectstore"
 	"github.com/nuvola-fleet/ledger/objectstore/memstore"
@@ -205,6 +207,21 @@ func (s *copyRun) makeLaterCalls(ctx context.Context, db *ledger.DB) answers {
 	return results
 }
 
+// addClockLags gives source the reports of the wrong clocks of l's own instances, which delay the expiry in l. Reports that l lacks still cause a difference.
+func (s *copyRun) addClockLags(source *memstore.Store, l *location) {
+	var reports clock.Reports
+	s.useDatabase(l.store, func(ctx context.Context, db *ledger.DB) {
+		var err error
+		partitions := engine.UnwrapHandle(db).GetResolver().Partitions
+		reports, err = partitions.Store.LoadClockReports(ctx, partitions.Directory.Names)
+		s.reportError("clock reports of "+l.name, err)
+	})
+	s.useDatabase(source, func(ctx context.Context, db *ledger.DB) {
+		partitions := engine.UnwrapHandle(db).GetResolver().Partitions
+		s.reportError("clock reports of the clone", partitions.Store.InheritLags(ctx, partitions.Directory.Names, reports.ListLags()))
+	})
+}
+
 // compareCopy makes the same calls in a copy and in source, a clone of the primary. Only an exact copy must refuse what source refuses, and no more.
 func (s *copyRun) compareCopy(l *location, source *memstore.Store, isExact bool) {
 	var present, past, later [2]answers
@@ -212,6 +229,9 @@ func (s *copyRun) compareCopy(l *location, source *memstore.Store, isExact bool)
 	s.useDatabase(source, func(ctx context.Context, db *ledger.DB) {
 		s.reportError("release of the clone", forceWritable(ctx, db))
 	})
+	if s.faults.maxClockOffset != 0 {
+		s.addClockLags(source, l)
+	}
 	expiryTime := time.Now().Add(time.Minute) // Both apply their policies at one instant.
 	for index, store := range []*memstore.Store{l.store, source} {
 		calls.Go(func() {
@@ -225,10 +245,6 @@ func (s *copyRun) compareCopy(l *location, source *memstore.Store, isExact bool)
 	calls.Wait()
 	s.compareAnswers(l.name, present[0], present[1], false)
 	s.compareAnswers(l.name, past[0], past[1], !isExact || s.hasJoinedFloors)
-	if s.faults.maxClockOffset != 0 && !strings.HasPrefix(later[0]["sessions"], "[]") && strings.HasPrefix(later[1]["sessions"], "[]") {
-		// The wrong clocks of the copy's own instances have delayed its expiry.
-		later[1]["sessions"] = later[0]["sessions"]
-	}
 	s.compareAnswers(l.name+" after later calls", later[0], later[1], false)
 	s.countEvent("comparison")
 }
