@@ -161,6 +161,9 @@ func commitWrite[T any](s *Service, c *call, status int, content T, event auditE
 		if json.Unmarshal(bytes.TrimPrefix(commit.Result, digest[:legacyDigestSize]), &content) != nil {
 			return response{}, ledger.ErrIdempotencyKeyReused
 		}
+		if err := s.checkReplay(c, commit); err != nil {
+			return response{}, err
+		}
 		c.responseHeader.Set("Idempotent-Replayed", "true")
 	}
 	return newResponse(status, content)

@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/nuvola-fleet/ledger"
+	"github.com/nuvola-fleet/ledger/table"
+	"github.com/nuvola-fleet/ledger/tuple"
 )
 
 // An operator can delete an org, or erase it and give its ID to another customer. A token
@@ -32,6 +34,16 @@ func (claims tokenClaims) belongsToOrg(stored orgRecord) bool {
 	}
 	// Version 0.5 compatibility: its tokens have only their expiry, in seconds.
 	return claims.ExpiresAt.Add(-tokenLifetime).Unix() >= time.UnixMicro(stored.CreatedAt).Unix()
+}
+
+// checkReplay refuses a commit from before the org's creation. A restore without history frees the ID of a deleted org, and keeps its
+// idempotency records. An event and a replay keep their timestamps in every copy of the org, unlike its record.
+func (s *Service) checkReplay(c *call, replayed ledger.Commit) error {
+	events, err := auditLog.LoadRange(c.Context(), s.db, table.Query{Prefix: tuple.Tuple{c.org}, Limit: 1})
+	if len(events) > 0 && events[0].Value.Action == createOrgAction && replayed.Timestamp < events[0].Timestamp {
+		return ledger.ErrIdempotencyKeyReused
+	}
+	return err
 }
 
 // runHandler checks the org after handle, unless that has done so in its transaction. An org that exists then has also existed during handle.

@@ -13,7 +13,10 @@ import (
 	"github.com/nuvola-fleet/ledger/tuple"
 )
 
-const maxNameSize = 200
+const (
+	maxNameSize     = 200
+	createOrgAction = "create_org"
+)
 
 func validateName(field, name string) error {
 	if name == "" || len(name) > maxNameSize {
@@ -35,7 +38,7 @@ func (s *Service) createOrg(c *call) (response, error) {
 	if err := s.checkOrgID(c); err != nil {
 		return response{}, err
 	}
-	return commitWrite(s, c, http.StatusCreated, orgResponse{c.org, value}, auditEvent{Action: "create_org"}, func(tx *ledger.Tx) error {
+	return commitWrite(s, c, http.StatusCreated, orgResponse{c.org, value}, auditEvent{Action: createOrgAction}, func(tx *ledger.Tx) error {
 		orgs.InsertRecord(tx, c.org, orgRecord{value, time.Now().UnixMicro()})
 		return nil
 	})
