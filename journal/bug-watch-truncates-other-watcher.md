@@ -15,4 +15,4 @@
 
 **Test.** `TestRepairKeepsLinesThatAnotherProcessAppends` depends on a race. It failed in 1 of 5 runs without the fix, and in none of 100 with it. `TestWatchRepairsLastLineOfItsOutput` now expects the spaces.
 
-**Limit.** Version 0.5 divides a line among two writes. If its watcher shares the file, a line is still lost: the repair blanks its first half, and without the repair the other watcher's output would divide it.
+**Version 0.5** divides a line among two writes, which has [its own entry](bug-watch-divides-line-of-earlier-version.md).

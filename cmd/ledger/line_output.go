@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -26,10 +27,13 @@ func (w lineWriter) Write(lines []byte) (int, error) {
 // maxPartialLineSize is above the size of a line with the largest value or cursor.
 const maxPartialLineSize = 16 << 20
 
+// partialLineTimeout is how long a repair waits for another process to continue the last line. Version 0.5 divides lines among writes.
+const partialLineTimeout = 3 * time.Second
+
 // repairLastLine lets the next line of output be valid JSON, if output is a regular file. A kill, a full disk or a power loss can interrupt
 // any write. It overwrites the start of a JSON object with spaces, and ends any other text. It returns the count of overwritten bytes.
-// It never truncates, because other processes may be appending to the file.
-func repairLastLine(output io.Writer) (int, error) {
+// Other processes may be appending to the file, so it never truncates, and changes nothing if the file grows within timeout.
+func repairLastLine(output io.Writer, timeout time.Duration) (int, error) {
 	file, isFile := output.(*os.File)
 	if !isFile {
 		return 0, nil
@@ -52,8 +56,14 @@ func repairLastLine(output io.Writer) (int, error) {
 	if err := unix.Utimes(editor.Name(), nil); err != nil {
 		return 0, err
 	}
-	if end, err := file.Seek(0, io.SeekEnd); err != nil || end != info.Size() {
-		return 0, err
+	for deadline := time.Now().Add(timeout); ; time.Sleep(10 * time.Millisecond) {
+		isLastCheck := !time.Now().Before(deadline)
+		if end, err := file.Seek(0, io.SeekEnd); err != nil || end != info.Size() {
+			return 0, err
+		}
+		if isLastCheck {
+			break
+		}
 	}
 	if line[0] != '{' && line[0] != 0 || json.Valid(line) || len(line) == maxPartialLineSize {
 		_, err = file.WriteString("\n")

@@ -10,10 +10,13 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/nuvola-fleet/ledger"
+	"github.com/nuvola-fleet/ledger/internal/lab/knownbug"
 )
 
 func writeChanges(output io.Writer, changes ...string) error {
@@ -42,7 +45,9 @@ func TestWatchRepairsLastLineOfItsOutput(t *testing.T) {
 		path := filepath.Join(t.TempDir(), "changes.jsonl")
 		writeErr := os.WriteFile(path, []byte(content), 0o600)
 		output, openErr := os.OpenFile(path, os.O_WRONLY|os.O_APPEND, 0)
-		err := errors.Join(writeErr, openErr, writeChanges(output), output.Close())
+		var watchErr error
+		synctest.Test(t, func(*testing.T) { watchErr = writeChanges(output) })
+		err := errors.Join(writeErr, openErr, watchErr, output.Close())
 		expected += `{"checkpoint":0,"cursor":""}` + "\n"
 		if actual, readErr := os.ReadFile(path); err != nil || readErr != nil || string(actual) != expected {
 			t.Errorf("content=%q: output=%q err=%v, expected %q", content, actual, errors.Join(err, readErr), expected)
@@ -70,7 +75,7 @@ func TestRepairKeepsLinesThatAnotherProcessAppends(t *testing.T) {
 			}
 		})
 		for range 20 {
-			if _, err := repairLastLine(output); err != nil {
+			if _, err := repairLastLine(output, 0); err != nil {
 				t.Error(err)
 			}
 		}
@@ -79,6 +84,54 @@ func TestRepairKeepsLinesThatAnotherProcessAppends(t *testing.T) {
 		if err := errors.Join(err, output.Truncate(0)); err != nil || string(content) != line+"\n" {
 			t.Fatalf("size=%d err=%v, expected one whole line of %d bytes", len(content), err, len(line)+1)
 		}
+	}
+}
+
+const dividedLine = `{"key":"config/1"}` + "\n"
+
+// watchBesideDividedLine starts a watcher between the two writes of dividedLine, as version 0.5 makes them, and returns the shared file's content.
+func watchBesideDividedLine(t *testing.T, writeInterval time.Duration) string {
+	path := filepath.Join(t.TempDir(), "changes.jsonl")
+	synctest.Test(t, func(t *testing.T) {
+		appendToFile := func(write func(io.Writer) error) {
+			file, err := os.OpenFile(path, os.O_WRONLY|os.O_APPEND|os.O_CREATE, 0o600)
+			if err := errors.Join(err, write(file), file.Close()); err != nil {
+				t.Error(err)
+			}
+		}
+		appendText := func(text string) {
+			appendToFile(func(file io.Writer) error {
+				_, err := io.WriteString(file, text)
+				return err
+			})
+		}
+		appendText(dividedLine[:10])
+		var watcher sync.WaitGroup
+		watcher.Go(func() { appendToFile(func(file io.Writer) error { return writeChanges(file) }) })
+		time.Sleep(writeInterval)
+		appendText(dividedLine[10:])
+		watcher.Wait()
+	})
+	content, err := os.ReadFile(path)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return string(content)
+}
+
+func TestWatchKeepsLineThatVersion05IsWriting(t *testing.T) {
+	if runtime.GOOS != "linux" {
+		t.Skip("only /proc can open a file descriptor for reading")
+	}
+	if content := watchBesideDividedLine(t, 2005*time.Millisecond); content != dividedLine+`{"checkpoint":0,"cursor":""}`+"\n" {
+		t.Errorf("content=%q, expected both lines", content)
+	}
+}
+
+func TestWatchKeepsLineOfPausedVersion05(t *testing.T) {
+	expectation := knownbug.ExpectFailure(t, "watch-divides-line-of-earlier-version")
+	if content := watchBesideDividedLine(t, time.Minute); !strings.Contains(content, dividedLine) {
+		expectation.Errorf("content=%q, expected the line %q", content, dividedLine)
 	}
 }
 

@@ -199,7 +199,7 @@ func newGapFields(gap ledger.FeedGap) gapFields {
 
 // writeBatches saves each cursor after the output that it follows, so a crash can repeat a batch but cannot skip one.
 func writeBatches[Change any](w *watcher, batches iter.Seq2[ledger.FeedBatch[Change], error], encode func(*json.Encoder, Change) error) error {
-	if removedSize, err := repairLastLine(w.command.OutOrStdout()); err != nil {
+	if removedSize, err := repairLastLine(w.command.OutOrStdout(), partialLineTimeout); err != nil {
 		return err
 	} else if removedSize > 0 {
 		w.command.PrintErrf("Overwrote a partial line of %d bytes at the end of the output with spaces.\n", removedSize)
