@@ -2,6 +2,7 @@ package recipes_test
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/aes"
 	"crypto/cipher"
 	"encoding/json"
@@ -9,6 +10,7 @@ import (
 	"time"
 
 	"github.com/nuvola-fleet/ledger/examples/recipes"
+	"github.com/nuvola-fleet/ledger/internal/lab/knownbug"
 )
 
 // endpoint supplies a default in decoding.
@@ -48,7 +50,53 @@ func (s *strictSession) UnmarshalJSON(data []byte) error {
 	return decoder.Decode((*fields)(s))
 }
 
-func TestEncryptingCodecRefusesFieldInsideOwnDecoder(t *testing.T) {
+// mapSession decodes through a map of texts, and reads Host under a former name too.
+type mapSession struct {
+	Host string    `json:",omitempty"`
+	Seen time.Time `json:",omitzero"`
+}
+
+func (s *mapSession) UnmarshalJSON(data []byte) error {
+	var members map[string]string
+	if err := json.Unmarshal(data, &members); err != nil {
+		return err
+	}
+	s.Host = cmp.Or(members["Host"], members["Server"])
+	if text, found := members["Seen"]; found {
+		return s.Seen.UnmarshalText([]byte(text))
+	}
+	return nil
+}
+
+// timeOptions refuses an invalid text under any name.
+type timeOptions struct {
+	Seen time.Time `json:",omitzero"`
+}
+
+func (o *timeOptions) UnmarshalJSON(data []byte) error {
+	var members map[string]time.Time
+	err := json.Unmarshal(data, &members)
+	o.Seen = members["Seen"]
+	return err
+}
+
+// renamedEndpoint reads its fields under former names too.
+type renamedEndpoint struct {
+	Host string
+	Port int
+}
+
+func (e *renamedEndpoint) UnmarshalJSON(data []byte) error {
+	var stored struct {
+		Host, Server     string
+		Port, ServerPort int
+	}
+	err := json.Unmarshal(data, &stored)
+	*e = renamedEndpoint{cmp.Or(stored.Host, stored.Server), cmp.Or(stored.Port, stored.ServerPort)}
+	return err
+}
+
+func newKeys(t *testing.T) map[byte]cipher.AEAD {
 	block, err := aes.NewCipher(make([]byte, 32))
 	if err != nil {
 		t.Fatal(err)
@@ -57,7 +105,51 @@ func TestEncryptingCodecRefusesFieldInsideOwnDecoder(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	keys := map[byte]cipher.AEAD{0: key}
+	return map[byte]cipher.AEAD{0: key}
+}
+
+// decodeAs encrypts the JSON text stored, and returns the error of its decoding as a V.
+func decodeAs[V any](t *testing.T, stored string) error {
+	data, err := recipes.EncryptingCodec[json.RawMessage]{Keys: newKeys(t)}.EncodeValue(json.RawMessage(stored))
+	if err != nil {
+		t.Fatal(err)
+	}
+	_, err = recipes.EncryptingCodec[V]{Keys: newKeys(t)}.DecodeValue(data)
+	return err
+}
+
+func TestEncryptingCodecReadsMembersThatDecoderReads(t *testing.T) {
+	for index, test := range []struct {
+		decode    func(*testing.T, string) error
+		stored    string
+		isRefused bool
+	}{
+		{decodeAs[mapSession], `{"Host":"h","Seen":"0001-01-01T00:00:00Z"}`, false},
+		{decodeAs[mapSession], `{"Seen":"0001-01-01T00:00:00Z","ClientKey":"k"}`, true},
+		{decodeAs[timeOptions], `{"Seen":"0001-01-01T00:00:00Z"}`, false},
+		{decodeAs[timeOptions], `{"Revoked":"2027-01-01T00:00:00Z"}`, true},
+		{decodeAs[renamedEndpoint], `{"Server":"h","ServerPort":1}`, false},
+		{decodeAs[renamedEndpoint], `{"Host":"h","Server":"h"}`, false},
+		{decodeAs[renamedEndpoint], `{"Server":"h","ClientPort":1}`, true},
+		{decodeAs[renamedEndpoint], `{"Server":"h","IsSecure":true}`, true},
+		{decodeAs[map[string][]*mapSession], `{"a":[{"Seen":"0001-01-01T00:00:00Z"}]}`, false},
+		{decodeAs[mapSession], `{"Revoked":"0001-01-01T00:00:00Z"}`, true},
+	} {
+		if err := test.decode(t, test.stored); (err != nil) != test.isRefused {
+			t.Errorf("index=%d stored=%s err=%v, expected isRefused=%t", index, test.stored, err, test.isRefused)
+		}
+	}
+}
+
+func TestEncryptingCodecReadsFormerNameThroughMap(t *testing.T) {
+	expectation := knownbug.ExpectFailure(t, "cipher-recipe-refuses-earlier-records")
+	if err := decodeAs[mapSession](t, `{"Server":"h"}`); err != nil {
+		expectation.Errorf("err=%v, expected that Server is read as Host", err)
+	}
+}
+
+func TestEncryptingCodecRefusesFieldInsideOwnDecoder(t *testing.T) {
+	keys := newKeys(t)
 	for stored, isRefused := range map[string]bool{
 		`[{}]`: false, `[{"Host":"","Port":1}]`: false, `[{"Port":1,"ClientKey":"k"}]`: true, `[{"Options":{"a":[1]}}]`: true,
 		`[{"Seen":"0001-01-01T00:00:00Z"}]`: false, `[{"host":"h","tags":["a"]}]`: false, `[{"Size":9223372036854775807,"ClientKey":"k"}]`: true,
