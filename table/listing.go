@@ -65,11 +65,7 @@ func (l listing[K, V]) getPage(run *engine.Run, query Query) ([]Record[K, V], er
 }
 
 func (l listing[K, V]) readIndex(state *indexing.RunState, query Query) ([]Record[K, V], error) {
-	index, err := state.BindIndex(l.index)
-	if err != nil {
-		return nil, err
-	}
-	scan, err := query.getScan(index.Layout, l.queries)
+	index, scan, err := l.bindIndexScan(state, query)
 	if err != nil {
 		return nil, err
 	}
@@ -78,6 +74,13 @@ func (l listing[K, V]) readIndex(state *indexing.RunState, query Query) ([]Recor
 		return nil, err
 	}
 	return l.decodeRecords(state.Context, state.Engine, index.Layout, entries, versions)
+}
+
+func (l listing[K, V]) bindIndexScan(state *indexing.RunState, query Query) (index *catalog.BoundIndex, scan read.Scan, err error) {
+	if index, err = state.BindIndex(l.index); err == nil {
+		scan, err = query.getScan(index.Layout, l.queries)
+	}
+	return index, scan, err
 }
 
 // decodeRecords decodes versions, each of which the entry at the same index in listed has led to.
@@ -252,7 +255,7 @@ func (l listing[K, V]) explainCursorMismatch(ctx context.Context, e *engine.Engi
 }
 
 // ScanRecords yields all of query from one snapshot, in bounded memory. An error ends it.
-// Without ledger.AsOf, a scan of more than 256 records or 16 MiB of an index starts as ListPage does.
+// Without ledger.AsOf, a scan of more than 256 records of an index starts as ListPage does.
 func (l listing[K, V]) ScanRecords(ctx context.Context, db *ledger.DB, query Query, options ...ledger.ReadOption) iter.Seq2[Record[K, V], error] {
 	e := engine.UnwrapHandle(db)
 	return engine.NewIterator(ctx, e, "scan", func(ctx context.Context, yield func(Record[K, V]) bool) error {
@@ -297,32 +300,70 @@ func (l listing[K, V]) loadShortRange(ctx context.Context, e *engine.Engine, que
 	return records, err
 }
 
-// loadPage is LoadRange as a part of the caller's operation. It returns errUnversioned if the values exceed budget, which may be nil.
+// loadPage is LoadRange as a part of the caller's operation. budget may be nil.
 func (l listing[K, V]) loadPage(ctx context.Context, e *engine.Engine, query Query, budget *read.ValueBudget, options []ledger.ReadOption) (records []Record[K, V], err error) {
 	err = e.RunReadTransaction(ctx, read.BuildOptions(options), func(tx *engine.ReadTx) (err error) {
 		tx.GetSession().SetValueBudget(budget)
 		records, err = l.getPage(tx.GetRun(), query)
 		return err
 	})
-	if errors.Is(err, read.ErrValueBudgetExceeded) {
-		return nil, errUnversioned
-	}
 	return records, err
 }
 
-// scanInTransaction passes the records of query to yield, or returns errUnversioned if they are too many or too large.
+// scanInTransaction passes the records of query to yield, or returns errUnversioned if there are too many.
 func (l listing[K, V]) scanInTransaction(ctx context.Context, e *engine.Engine, query Query, options []ledger.ReadOption, yield func(Record[K, V]) bool) (err error) {
 	var records []Record[K, V]
 	if budget := read.NewValueBudget(read.DefaultValueBudget); query.Limit > 0 && query.Limit <= maxShortRangeCount {
 		records, err = l.loadPage(ctx, e, query, budget, options)
 	} else {
 		records, err = l.loadShortRange(ctx, e, query, maxShortRangeCount, budget, options)
+		query.Limit = maxShortRangeCount + 1
+	}
+	if errors.Is(err, read.ErrValueBudgetExceeded) {
+		return l.scanLargeRecords(ctx, e, query, options, yield)
 	}
 	for _, record := range records {
 		if err != nil || !yield(record) {
 			break
 		}
 	}
+	return err
+}
+
+// scanLargeRecords is scanInTransaction that loads the external values after the transaction, in chunks. A snapshot would need write access.
+func (l listing[K, V]) scanLargeRecords(ctx context.Context, e *engine.Engine, query Query, options []ledger.ReadOption, yield func(Record[K, V]) bool) error {
+	var layout catalog.Layout
+	var entries, versions []tree.Entry
+	err := e.RunReadTransaction(ctx, read.BuildOptions(options), func(tx *engine.ReadTx) error {
+		state := indexing.GetRunState(tx.GetRun())
+		index, scan, err := l.bindIndexScan(state, query)
+		if err != nil {
+			return err
+		}
+		runContext := state.Context
+		layout, state.Context = index.Layout, read.WithoutValues(runContext)
+		entries, versions, err = state.ReadIndex(index, scan)
+		state.Context = runContext
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	if len(entries) > maxShortRangeCount {
+		return errUnversioned
+	}
+	loadValues := func(ctx context.Context, chunk []tree.Entry) error {
+		return e.GetReader().LoadValues(ctx, chunk, false)
+	}
+	_, err = new(read.ValueLoader).VisitChunks(ctx, versions, loadValues, func(offset int, chunk []tree.Entry) (bool, error) {
+		for index, version := range chunk {
+			record, err := l.records.decodeListedRecord(ctx, e, version, getListedPosition(layout, &entries[offset+index]))
+			if err != nil || !yield(record) {
+				return false, err
+			}
+		}
+		return true, nil
+	})
 	return err
 }
 
