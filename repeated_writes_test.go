@@ -39,3 +39,32 @@ func TestRepeatedAddsCommitOrAreRefused(t *testing.T) {
 		})
 	}
 }
+
+// Each put replaces the one before it, also after a conditional write of the key.
+func TestRepeatedPutsAfterConditionalWriteCountOnce(t *testing.T) {
+	const repeatCount = 150_000
+	for name, test := range map[string]struct {
+		writeFirst  func(*ledger.Tx)
+		expectedErr error
+	}{
+		"insert":        {func(tx *ledger.Tx) { tx.InsertValue("k", nil) }, nil},
+		"two adds":      {func(tx *ledger.Tx) { tx.AddValue("k", 1); tx.AddValue("k", -1) }, nil},
+		"failed insert": {func(tx *ledger.Tx) { tx.PutValue("k", nil); tx.InsertValue("k", nil) }, ledger.ErrKeyExists},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			db := ledgertest.OpenDatabase(t)
+			_, err := db.RunTransaction(t.Context(), func(tx *ledger.Tx) error {
+				test.writeFirst(tx)
+				for range repeatCount {
+					tx.DeleteValue("k")
+					tx.PutValue("k", []byte("1"))
+				}
+				tx.AddValue("k", 1)
+				return nil
+			})
+			if value, _ := db.GetValue(t.Context(), "k"); !errors.Is(err, test.expectedErr) || err == nil && string(value) != "2" {
+				t.Errorf("%s: value=%q err=%v, expected \"2\" or %v", name, value, err, test.expectedErr)
+			}
+		})
+	}
+}

@@ -120,14 +120,11 @@ func (t *Transaction) AddWrite(write head.Write) {
 		if !write.IsUnconditional() {
 			earlier = t.getEarlierWrites(write.Key)
 		}
-		// A write that only earlier unconditional writes precede replaces them.
-		if write.IsUnconditional() && !slices.ContainsFunc(earlier, func(w head.Write) bool { return !w.IsUnconditional() }) {
-			for _, replaced := range earlier {
-				t.size -= getWriteSize(&replaced)
-			}
-			earlier = nil
-		}
-		if t.writes[write.Key] = append(earlier, write); len(earlier) >= 2 {
+		// Of two consecutive unconditional writes, the second replaces the first.
+		if last := len(earlier) - 1; last >= 0 && write.IsUnconditional() && earlier[last].IsUnconditional() {
+			t.size -= getWriteSize(&earlier[last])
+			earlier[last] = write
+		} else if t.writes[write.Key] = append(earlier, write); len(earlier) >= 2 {
 			t.size += repeatedWriteSize
 		}
 	}
