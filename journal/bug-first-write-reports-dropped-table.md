@@ -6,4 +6,7 @@
 
 **Fix.** The catalog that lacks the table decides. The registration then returns the newer one. No other use of the newest catalog judges the error of an earlier one.
 
-**Test.** `TestWriteBindsTableThatIsRegisteredAfterItsCatalogWasLoaded` checks that rule. The race has no request in its window, so no test stops a whole write there. **Cost.** None.
+**Test.** `TestWriteBindsTableThatIsRegisteredAfterItsCatalogWasLoaded` checks that rule, but passes if the write does not use it.
+The race has no request in its window, so `TestFirstWriteSucceedsIfItsInstanceCachesRegistrationMeanwhile` polls for it. Without the fix, 30 of its 100 rounds sufficed in 72 of 100 runs on an overloaded machine.
+
+**Cost.** None.

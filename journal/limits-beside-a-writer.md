@@ -13,6 +13,6 @@ One store-only process under `GOMEMLIMIT=256MiB`, on the store stand-in, while a
 | 4,096 concurrent transactions | 0.6 | 138 | |
 | Three puts of a record with 4,095 index entries | 2.0 | 50 | |
 | 100,000 adds to one key | 1.3 | 171 | [An unknown outcome after 30 s](bug-repeated-adds-exceed-no-limit.md), which is fixed |
-| An ordered feed of a range deletion of 60,000 keys | 0.2 | 118 | 14.5 s, and now 1.4 |
+| An ordered feed of a range deletion of 60,000 keys | 0.2 | 118 | 14.5 s, and now 1.4. Each cursor sorted all later keys, which `TestFrontierInsideLargeTransactionCollectsOnlyNextKey` detects: 40 allocations against 18 |
 
 The feed sorted all buffered changes for the cursor of each batch of 250. Those of a large transaction are in key order already, so it now takes only the first.
