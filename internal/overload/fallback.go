@@ -80,17 +80,6 @@ func (s *State) RefuseFallback(ctx context.Context) error {
 	return background.SleepFor(ctx, s.environment.AddJitter(signalMemory/2))
 }
 
-// ExpectsFallbackBudget reports whether the budget covers the downloads so far by deadline, and commits have no use for the store's capacity or the limit on calls.
-func (s *State) ExpectsFallbackBudget(memberCount int, deadline time.Time) bool {
-	if !time.Now().Before(deadline) || s.HasMetOverload() || s.isStoreBusy() || s.IsStoreRefusing() {
-		return false
-	}
-	b := &s.fallback
-	b.mutex.Lock()
-	defer b.mutex.Unlock()
-	return b.debt <= getFallbackRate(memberCount, time.Since(b.calmSince))*(deadline.Sub(b.updatedAt)+signalMemory).Seconds()
-}
-
 // ReleaseFallback ends a successful ReserveFallback of size. RecordDownload has counted the actual bytes.
 func (s *State) ReleaseFallback(ctx context.Context, size int) {
 	if GetPriority(ctx) <= PriorityRead {

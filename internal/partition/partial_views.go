@@ -6,7 +6,6 @@ import (
 	"strings"
 	"time"
 
-	"github.com/nuvola-fleet/ledger/internal/base/background"
 	"github.com/nuvola-fleet/ledger/internal/base/failure"
 	"github.com/nuvola-fleet/ledger/internal/base/telemetry"
 	"github.com/nuvola-fleet/ledger/internal/delivery/peer"
@@ -16,9 +15,6 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/partition/directory"
 	"github.com/nuvola-fleet/ledger/internal/policy"
 )
-
-// A read of an isolated member waits up to maxBudgetWait for the fallback budget, and tries again after each budgetCheckInterval.
-const maxBudgetWait, budgetCheckInterval = time.Second, 100 * time.Millisecond
 
 // demand is what a caller needs of a view.
 type demand struct {
@@ -72,7 +68,6 @@ func MayReloadExtent(view *View, err error, retryCount int) bool {
 func (m *Manager) loadView(ctx context.Context, start string, needed demand) (*View, error) {
 	ctx, step := telemetry.BeginStep(ctx, telemetry.StepReadHead, start)
 	defer step.EndStep()
-	var refuseAt time.Time
 	for m.Peers != nil && needed.extent != nil {
 		if cached := m.heads.GetView(start); cached != nil && needed.Freshness != (Freshness{}) && needed.AcceptsRequest(cached.Sequence, cached.RequestedAt) &&
 			!m.prefersPeerNodes(ctx, cached, needed) {
@@ -83,13 +78,10 @@ func (m *Manager) loadView(ctx context.Context, start string, needed demand) (*V
 		} else if !errors.Is(err, peer.ErrNoOwner) {
 			return view, err
 		}
-		if refuseAt.IsZero() {
-			m.Telemetry.CountEvent(telemetry.OwnerBypassed)
-			refuseAt = time.Now().Add(min(overload.GetShedTimeout(ctx), maxBudgetWait))
-		}
+		m.Telemetry.CountEvent(telemetry.OwnerBypassed)
 		view, err := m.bypassOwner(ctx, start, needed.Freshness)
 		if isOverBudget := view == nil && (err == nil || errors.Is(err, overload.ErrShed)); isOverBudget && m.Peers.Mesh.IsIsolated() {
-			if m.Peers.Mesh.WaitUntilReconnected(ctx, overload.GetShedTimeout(ctx)) || err != nil && m.waitForBudget(ctx, refuseAt) {
+			if m.Peers.Mesh.WaitUntilReconnected(ctx, overload.GetShedTimeout(ctx)) {
 				continue
 			} else if err != nil {
 				m.Overload.Reads.RecordRefusal()
@@ -100,17 +92,6 @@ func (m *Manager) loadView(ctx context.Context, start string, needed demand) (*V
 		}
 	}
 	return m.heads.LoadView(ctx, start, needed.Freshness)
-}
-
-// waitForBudget reports whether a read that the fallback budget has refused tries again. It keeps its Freshness, so the next GET of its head
-// answers it together with all others that wait. A member of a large fleet downloads each head too rarely for that, and
-// in an overload the read would hold a part of the limit on calls, which commits need.
-func (m *Manager) waitForBudget(ctx context.Context, refuseAt time.Time) bool {
-	memberCount := m.Peers.Mesh.GetRosterSize()
-	if policy.IsLargeFleet(memberCount) || !m.Overload.ExpectsFallbackBudget(memberCount, refuseAt) {
-		return false
-	}
-	return background.SleepFor(ctx, min(m.Settings.AddJitter(budgetCheckInterval), time.Until(refuseAt))) == nil
 }
 
 // ShouldShedRead reports whether an application call with ctx is refused, because an isolation has just ended.
