@@ -8,7 +8,7 @@ import (
 const (
 	// A surge is surgeRatio times as many calls in the last recentWindow as the rate of the last usualWindow predicts, and minSurgeCount more.
 	recentWindow, usualWindow = 250 * time.Millisecond, 8 * time.Second
-	surgeRatio, minSurgeCount = 2, 16
+	surgeRatio, minSurgeCount = 2, 10
 )
 
 // arrivalMeter counts application calls, with weights that decay exponentially.

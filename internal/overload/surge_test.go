@@ -29,3 +29,21 @@ func TestOnlyRecentRiseOfArrivalsIsSurge(t *testing.T) {
 		}
 	}
 }
+
+// A detection after 200 ms usually follows the first timeout of a ping: see journal/bug-overload-causes-failover.md.
+func TestSurgeOfFewCallsIsDetectedBeforeFirstPingTimeout(t *testing.T) {
+	var meter arrivalMeter
+	now := time.Unix(1, 0)
+	for endAt := now.Add(20 * time.Second); now.Before(endAt); now = now.Add(time.Second / 15) {
+		meter.recordArrival(now)
+	}
+	startedAt := now
+	for ; !meter.isSurging(now) && now.Sub(startedAt) < time.Second; now = now.Add(time.Second / 180) {
+		meter.recordArrival(now)
+	}
+	if delay := now.Sub(startedAt); delay > 125*time.Millisecond {
+		t.Errorf("delay=%v after a rise from 15 to 180 calls per second, expected at most 125 ms", delay)
+	} else {
+		t.Logf("delay=%v", delay)
+	}
+}

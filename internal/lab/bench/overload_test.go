@@ -67,10 +67,10 @@ func TestOverloadedStoreGivesRetryableErrorsAndRecovers(t *testing.T) {
 }
 
 // runWithoutSpareCPU runs phases on instances that have the CPU for their normal load, and the busiest for less than half of four times that.
-func runWithoutSpareCPU(t *testing.T, usesPeers bool, phases ...string) *report.Report {
+func runWithoutSpareCPU(t *testing.T, instanceCount int, usesPeers bool, phases ...string) *report.Report {
 	t.Helper()
 	options := *NewOptions()
-	options.Workload, options.Scale, options.TopOrgCount, options.RecordCount, options.InstanceCount = "fleet", 0.1, 1, 1, 8
+	options.Workload, options.Scale, options.TopOrgCount, options.RecordCount, options.InstanceCount = "fleet", 0.1, 1, 1, instanceCount
 	options.UsesPeers, options.ReadFactor, options.WarmUp = usesPeers, 0.25, 4*time.Second
 	options.Phases = parsePhases(t, phases...)
 	result := runVirtual(t, options, silentReporter{}, func(c *virtualCluster) { c.profiled.tick, c.coreCount = time.Millisecond, 0.07 })
@@ -78,12 +78,12 @@ func runWithoutSpareCPU(t *testing.T, usesPeers bool, phases ...string) *report.
 	return result
 }
 
-// About half of the fleets have a failover before each caller has noticed the surge, so many must stay without one.
+// Each of 16 callers has too few calls to notice the surge in time. A fleet may avoid a failover by chance, so many must stay without one.
 func TestSuddenOverloadCausesNoFailover(t *testing.T) {
 	t.Parallel()
 	bug := knownbug.ExpectFailure(t, "overload-causes-failover")
 	for range 40 {
-		overload := runWithoutSpareCPU(t, true, "1s", "2s,load=12", "1s").Phases[1]
+		overload := runWithoutSpareCPU(t, 16, true, "1s", "2s,load=12", "1s").Phases[1]
 		if count := overload.Counters["peer.health:unreachable"]; count > 0 {
 			bug.Errorf("running members were marked as unreachable %g times, expected 0", count)
 			return
@@ -103,7 +103,7 @@ func TestInstancesWithoutSpareCPUKeepCommittingAndRecover(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			phases := test.phases
-			result := runWithoutSpareCPU(t, test.usesPeers, phases...)
+			result := runWithoutSpareCPU(t, 8, test.usesPeers, phases...)
 			normal, overloaded := result.Phases[0].Operations["publish"], result.Phases[1].Operations["publish"]
 			var retryableCount, unknownCount int64
 			for _, phase := range result.Phases[1 : len(phases)-2] {
