@@ -95,7 +95,7 @@ func (c *call) planTurn(ctx context.Context, a *attempt, retry *retryError) bool
 		isLate := retry.cause == telemetry.RetryAborted && q.lossCount > 0
 		isRace := isLate || c.hasLostRace(ctx, cmp.Or(retry.staleKey, key))
 		// A lock stops the writers that do not race. It would also end the shared PUTs of this instance's other closures.
-		if !isRace && q.lossCount > 0 && !c.partitions.Turns.HasLocalRivals(key) {
+		if !isRace && (c.hasBusyOwner(ctx, key) || q.lossCount > 0 && !c.partitions.Turns.HasLocalRivals(key)) {
 			return false
 		}
 		isFairLoss = a.turn.hasPrediction() || isRace && q.lastRun.runDuration < policy.MaxRaceDuration && !c.hasVaryingPrewrites && a.statusView != nil && (isLate || a.statusView.Keys.ContainsKey(retry.staleKey))
@@ -119,6 +119,12 @@ func (c *call) hasLostRace(ctx context.Context, key string) bool {
 	}
 	c.queue.race.winnerQueueTime = getWinnerQueueTime(&winner, c.partitions.GetMaxWallMicros())
 	return c.queue.isRewritten(key) && winner.Flags&head.FlagReadModifyWrite != 0 && c.partitions.Turns.CanWinRace(view)
+}
+
+// hasBusyOwner reports whether this instance writes the head of key through the mailbox of its owner. Only a lock stops that owner's turns.
+func (c *call) hasBusyOwner(ctx context.Context, key string) bool {
+	view := c.partitions.FindCachedHead(ctx, key)
+	return view != nil && !c.partitions.Turns.CanWinRace(view)
 }
 
 // previewWinner is Planner.PreviewVersion for the newest version in the rewritten range of key, if it has one.

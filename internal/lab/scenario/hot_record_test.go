@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"strconv"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -91,4 +92,31 @@ func TestClosureThatLosesToAddsTakesLocksOnlyWithoutLocalRivals(t *testing.T) {
 			c.requireCounter("a", expectedCount, 0)
 		})
 	}
+}
+
+// The closures of the store-only instance wait for each other, and none can win a race against the turns of the owner.
+func TestStoreOnlyClosuresCommitBesideTurnsOfOwner(t *testing.T) {
+	const callCount = 24
+	runScenario(t, nil, func(c *cluster) {
+		f, writer := c.openFleet(2), c.openInstance()
+		stopLoops := c.startClosedLoops(f.members, 2, func(tx *ledger.Tx) error {
+			defer time.Sleep(5 * time.Millisecond)
+			return rewriteCounters("a")(tx)
+		})
+		time.Sleep(2 * time.Second)
+		var calls sync.WaitGroup
+		startedAt := time.Now()
+		for index := range callCount {
+			calls.Go(func() {
+				if _, err := writer.RunTransaction(c.t.Context(), rewriteCounters("a")); err != nil {
+					c.t.Errorf("call %d: %v", index, err)
+				}
+			})
+		}
+		calls.Wait()
+		duration := time.Since(startedAt)
+		commitCount, maxLatency := stopLoops()
+		c.t.Logf("duration=%v maxLatency=%v", duration, maxLatency)
+		c.requireCounter("a", commitCount+callCount, 0)
+	}, withCombining, withFixedLayout)
 }
