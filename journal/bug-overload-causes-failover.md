@@ -1,6 +1,6 @@
 # A sudden overload makes callers fail over from running members
 
-**Open, but ten times rarer.** No answer is wrong, and no commit is lost.
+**Open for callers with under about 10 calls per second, and for splits.** No answer is wrong, and no commit is lost.
 
 **Found by** an independent model-run audit of changes to tests. Commit 6ba28bc let the peers of `TestInstancesWithoutSpareCPUKeepCommittingAndRecover` reach twelve times their load only by way of six times.
 
@@ -14,7 +14,7 @@ A later measurement had 5 such runs of 100, with up to 16 unknown outcomes. The 
 Pings timed out after 60 to 120 ms. The spares then got the whole load with a reported lag of 0, and were marked in turn.
 
 **Partial fix.** A caller cannot tell that member from a paused one by its replies. It can by its own application: an overload multiplies the calls of every member, and a pause of the owner does not.
-During a **surge**, a ping therefore has the maximum timeout of 1 s. A surge is twice as many calls in 250 ms as the last 8 s predict, and 16 more. It ends after about 4 s, when the replies report the lag.
+During a **surge**, a ping therefore has the maximum timeout of 1 s. A surge is twice as many calls in 250 ms as the last 8 s predict, and 10 more, which were 16 for the next table. It ends after about 4 s, when the replies report the lag.
 
 Eight instances with 0.07 cores each, 6 s of overload in virtual time:
 
@@ -34,7 +34,21 @@ Eight instances with 0.07 cores each, 6 s of overload in virtual time:
 | The count of calls that wait for the member | Not built. It grows at a paused member too |
 | A surge of peer calls | Not built. A spare has one whenever callers fail over to it, and would then be slow to confirm the failure |
 
-**Why it is open.** A caller with 15 calls per second needs about 300 ms at twelve times that to notice a surge, which is when its first ping times out. A caller whose own load does not rise notices nothing.
+**An earlier detection.** A caller with 15 calls per second noticed twelve times that only after 200 ms, which is about when its first ping timed out. With 10 further calls instead of 16, it takes 122 ms.
+The same eight instances, with 2 s at twelve times the load:
+
+| Rule | Runs with a failover | Members marked, in all runs | Publishes per second | Verdict |
+| --- | --- | --- | --- | --- |
+| 16 further calls | 18 of 24 | 37 | 275 | |
+| **10** | 3 of 48 | 3 | 278 | Chosen. Ten calls at once in an idle instance are still no surge |
+| 8; 4 | 0; 1 of 24 | 0; 1 | 282; 287 | No clear gain over 10, and smaller bursts would count |
+| No ping times out before 250 ms | 1 of 24 | 1 | 282 | It delays every failover from a stopped member |
+| A reply has the lateness of the running sample of the lag | 18 of 24 | 43 | 261 | No gain |
+| A ping waits while any other member reports a lag above 20 ms | 17 of 24 | 38 | 258 | No gain |
+
+A burst of calls now counts as a surge for 120 ms longer (computed). At the full load's 143 calls per second, the threshold falls only from 2.44 to 2.28 times the usual rate.
+
+**Why it is open.** A caller with fewer calls notices a surge later. With the same load on 16 instances, each of 20 runs marked running members. A caller whose own load does not rise notices nothing.
 
 The bursts of unknown outcomes that followed some of these failovers had [causes of their own](bug-lagging-owner-leaves-commits-in-doubt.md).
 
@@ -42,4 +56,4 @@ The bursts of unknown outcomes that followed some of these failovers had [causes
 In the two traced runs, the parent's owner got 331 and 467 requests to create the new head within 100 ms, beside over 100 reads and about 200 pings. Its last replies had reported a lag of 0 to 7 ms, so the pings timed out after 30 ms.
 The callers' own load had been steady for over 4 s. The untraced run failed no publish, and had a p99 of 625 ms in that second. Treating such a request as a surge is not built: it would delay the failover from an owner that dies during a split.
 
-**Tests.** `TestSuddenOverloadCausesNoFailover` is an expected failure. It now has twelve times the load instead of 24, where the failovers have nearly ended. `TestSurgeOfCallsExtendsPingTimeout` covers the rule.
+**Tests.** `TestSuddenOverloadCausesNoFailover` is an expected failure. It has twelve times the load, and 16 instances since 8 seldom show the fault. `TestSurgeOfCallsExtendsPingTimeout` and `TestSurgeOfFewCallsIsDetectedBeforeFirstPingTimeout` cover the rule.
