@@ -113,5 +113,24 @@ A log of every node GET in the model, at `bucket-limit=0.115`, looked for waste.
 Duplicates and abandoned loads are 4% together, and hedges stop under a limit. Commits load more, probably because the replicas no longer prefetch leaves. The model admitted its whole limit.
 What is left to gain is the 1,250 other GETs, which the owners' PUTs could replace in part, and the idle fifth of the storage nodes. Neither was built.
 
+## Fewer polls
+
+In the fourth run on real machines, about 1,060 reads failed per second, and about 1,400 of the admitted GETs were not for nodes. In the model, with `-instances=60 -set=CacheSize=24000000`, those are 124 of 630:
+
+| GETs | Per second | Could there be fewer? |
+| --- | --- | --- |
+| Heads | 53 | They confirm strong reads and PUTs, and are spaced already |
+| Idle mailbox slots | 29 | Yes, but members without peers and store-only instances then wait longer |
+| The roster and the assignment | 17 | No. A member must clear a suspicion in time |
+| The table writers | 14 | No. `BuildIndex` relies on them |
+| The viewers of the activity | 12 | Yes, but an operator then sees no activity during the fault |
+
+| While the store refuses requests; seeds 1 and 2 | Polls | Lookups | Listings | History |
+| --- | --- | --- | --- | --- |
+| Unchanged | 97.9; 98.3 | 86; 87 | 89; 91 | 47; 51 |
+| No poll of the viewers, and a quarter as many of idle slots | 97.5; 98.4 | 83; 88 | 87; 90 | 41; 56 |
+
+The gain is within the noise, so that is not kept.
+
 **Tests.** `TestUrgentGetConfirmsPutWithLostReplyDespiteRefusals`, `TestFetchWithMostWaitersIsFirstAndLoadedObjectReleasesItsWaiters`, `TestCommitLoadsNodeDespiteRefusalsAndReleasesWaitingRead`,
 `TestMemberSpacesGetsOfBusyHeadWhileStoreRefuses` and `TestOnlyMemberWithoutSpareCPULosesHeadWhileStoreRefuses` show the fixes. `TestPeersCommitUnderGetLimitOfBucket` is the expected failure.

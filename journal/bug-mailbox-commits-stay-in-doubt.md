@@ -38,6 +38,20 @@ One mailbox on a link with under half of its demand: of 2,400 calls, about 2,000
 
 An owner may abort an attempt that would have committed in the last 0.75 s before its deadline. If the store's GETs of a status take over 340 ms twice in a row, a transaction with a timeout of 5 s is refused.
 
+## A lead that did not repeat
+
+A model-run test once reported 23% of unknown outcomes at a store-only process beside peers. It failed or delayed 6% of the PUTs of slots, by up to 2.5 s, and also paused and cut members.
+The same load on real processes, with two store-only processes and three peers in each run, had no violation:
+
+| Faulty PUTs of slots | Runs | Unknown outcomes at the store-only processes | At the peers |
+| --- | --- | --- | --- |
+| None | 2 | 1.8 to 2.7% | 0.2 to 0.9% |
+| 6% | 4 | 2.0 to 6.3% | 0.3 to 1.5% |
+| 12% | 1 | 4.0 and 7.4% | 0.5 to 1.2% |
+
+Of the 231 in the second row, 133 had reached a deadline of at most 3 s, 52 were cancelled or closed, 35 had an injected rejection, and 11 had a longer deadline.
+A store-only instance commits to a busy head through one slot at a time, so a delay of that slot holds up all its calls to the head.
+
 ## What remains
 
 The calls that are in flight when a queue in the store begins to grow still time out. `TestMailboxOnSaturatedStorageNodeRefusesCallsBeforeTheyAreSent` is the expected failure.

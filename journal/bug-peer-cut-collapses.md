@@ -1,9 +1,9 @@
 # Commits collapse at full load when the peer network is cut
 
-**Open for the last 1 to 2%, and on a saturated store.** At `d717700d`, [real machines](full-load-of-version-0.6.md#the-third-run) answered 98.1%. No answer was wrong, and no commit was lost. Version 0.6 has [a larger mailbox with admission](mailbox-capacity.md), and
+**Open on slow hosts, and on a saturated store.** [Real machines](full-load-of-version-0.6.md#the-fourth-run) answered 98.1% at `d717700d`, and 99.8% or more at `e7847859` on faster hosts. No answer was wrong, and no commit was lost. Version 0.6 has [a larger mailbox with admission](mailbox-capacity.md), and
 [members no longer race a live owner](bug-isolated-members-race-owner.md). With those, real machines answered 65% in the first fault, which led to [less work for the owners](mailbox-owner-load.md) and [fewer unknown outcomes](bug-mailbox-commits-stay-in-doubt.md).
 [A later change](mailbox-overload.md) steadies the admission on a saturated store.
-The rest of this page describes version 0.5, whose full load answered 37% in the first fault below, and 68% and 22% in the second.
+Except for [the last section](#why-the-models-still-fail), the rest of this page describes version 0.5, whose full load answered 37% in the first fault below, and 68% and 22% in the second.
 
 **How it showed.** At a71eaea4, with 600 instances, 40 heads and 2 billion records on real machines:
 
@@ -51,3 +51,25 @@ Not traced either is the p99 of 1.0 to 1.3 s that paused owners caused in the sa
 
 **Tests.** `TestMailboxOfBusyHeadNeedsTwoThirdsOfStorageNode` covers that fix. `TestThreeBusyMailboxesShareOneStorageNode` passes in version 0.6, and
 `TestMailboxOnSaturatedStorageNodeRefusesCallsBeforeTheyAreSent` is the expected failure.
+
+## Why the models still fail
+
+Real machines pass both cuts, and their models often do not. Each model has a limit that the full load lacks. Every row is one run at `26821ea6`. The changed flags serve only this diagnosis.
+
+| [Model of the complete cut](mailbox-capacity.md#results) | Publishes answered | Unknown | Median, ms | Store requests per publish | Refused by the store |
+| --- | --- | --- | --- | --- | --- |
+| As it is | 95.5% | 0.01% | 2,437 | 21.6 | 2.6% |
+| With `-storage-base-load=0 -set=MergeDelay=0s` | 99.98% | 0 | 1,398 | | 0.03% |
+| Real machines | 99.98% | 1 of 120,000 | 1,402 | 25.4 | 0.01% |
+
+The library sends no more requests in the model. But its base load, which was chosen to make version 0.5 collapse, leaves links of 50 to 90 MB/s, and their queues lengthen each call.
+The mailboxes' admission then refuses a part of the transactions before they send anything, and the goodput stays at 90 to 98% in each second. That is the intended answer to an overload, and no collapse.
+The model also failed 13 to 20% of the publishes for 2 s, 8 s after the cut. Its `TargetDemand` of 2,000, five times the default, had let the two org heads merge.
+
+| [Model of the cut third](bug-isolated-members-race-owner.md#measurements) | Publishes at connected members | Unknown | Moves of a head from a slow owner |
+| --- | --- | --- | --- |
+| As it is | 98.8% | 0.22% | 5 |
+| Again, with [an earlier detection of surges](bug-overload-causes-failover.md), which is unrelated | 100% | 0.10% | 3 |
+| With `-org-partitions=2 -set=MergeDelay=0s` | 100% | 0.00% | 1 |
+
+That `TargetDemand` keeps its one org head from splitting at 600 commits per second. The failures at connected members came 1 to 4 s after two of the moves, so this is [the head that keeps moving](bug-overloaded-head-keeps-moving.md).
