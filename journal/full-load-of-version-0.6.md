@@ -122,8 +122,8 @@ The same sizes at `e7847859`, in format 4. The hosts were quieter than before: a
 
 Both meet the figures, so the gain over the third run belongs to the hosts, and not to those changes. They may narrow the worst case; three runs do not show that. On slower hosts the cut may still miss.
 
-**Open: memory at a start.** Five runs began seconds after the previous run's instances had closed. In three, one instance had 301, 369 and 307 MiB before the first fault. The one of 369 MiB owned no head, and used 7% of a core afterwards.
-The one start whose log I read had a median `publish` of 2.7 s in its first 5 s, against 0.2 s on the newly loaded database. The 335 MiB of the second run, and the restart's 288, may have the same cause. It is not traced: the reports have only each process's peak.
+**Memory at a start.** Five runs began seconds after the previous run's instances had closed. In three, one instance had 301, 369 and 307 MiB before the first fault. The one of 369 MiB owned no head, and used 7% of a core afterwards.
+The one start whose log I read had a median `publish` of 2.7 s in its first 5 s, against 0.2 s on the newly loaded database. The 335 MiB of the second run may have the same cause. The reports have only each process's peak. [The first members had kept all heads](bug-first-members-keep-all-heads.md) in those three starts.
 
 | Phase of the steady window | Limit | Measured | Up to the 90% | Why the last were last |
 | --- | --- | --- | --- | --- |

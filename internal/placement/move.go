@@ -51,7 +51,7 @@ func (s *Snapshot) ExplainMoves(previous, next *Assignment) (moves []Move) {
 			move.Reason = ReasonDrained
 		case source.HasLateReads && !unit.IsHead():
 			move.Reason = ReasonLateReads
-		case source.isSlowFor(&plannedUnit{unit, move.Load}):
+		case source.isSlowFor(&plannedUnit{Unit: unit, load: move.Load}):
 			move.Reason = ReasonSlow
 		}
 		moves = append(moves, move)

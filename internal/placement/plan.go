@@ -63,6 +63,8 @@ type worker struct {
 type plannedUnit struct {
 	Unit
 	load float64
+	// isInherited marks a head without load whose member has left the roster, or belongs to a previous fleet.
+	isInherited bool
 }
 
 func (u *plannedUnit) isBusyHead() bool { return u.IsHead() && u.load >= busyLoad }
@@ -77,6 +79,7 @@ func (u *plannedUnit) isCritical() bool { return u.isBusyHead() || u.load >= cri
 func PlanAssignment(table *Table, getHealth HealthFunc, snapshot *Snapshot, mayBalance bool) *Assignment {
 	p := newPlanner(table, snapshot)
 	p.reassignUnits(p.addUnits(snapshot, getHealth, mayBalance), getHealth)
+	isChanged := p.releaseInheritedHeads()
 	if mayBalance {
 		p.balanceLoad(snapshot.IsStoreRefusing)
 	}
@@ -85,7 +88,7 @@ func PlanAssignment(table *Table, getHealth HealthFunc, snapshot *Snapshot, mayB
 		next.Drained = slices.DeleteFunc(slices.Clone(next.Drained), func(id MemberID) bool { return p.workersByID[id] == nil })
 	}
 	// The removal of idle units, and the spares of an idle database, wait for another change.
-	isChanged, hasLoad := false, false
+	hasLoad := false
 	for _, unit := range p.units {
 		previous, _ := table.FindUnit(unit.ID)
 		next.Units, isChanged, hasLoad = append(next.Units, unit.Unit), isChanged || previous != unit.Unit, hasLoad || unit.load >= minAssignedLoad
@@ -115,6 +118,11 @@ func newPlanner(table *Table, snapshot *Snapshot) *planner {
 func (w *worker) addUnit(unit *plannedUnit) {
 	unit.Member, w.units = w.ID, append(w.units, unit)
 	w.countUnit(unit, 1)
+}
+
+func (w *worker) removeUnit(unit *plannedUnit) {
+	w.units = slices.DeleteFunc(w.units, func(other *plannedUnit) bool { return other == unit })
+	w.countUnit(unit, -1)
 }
 
 func (w *worker) countUnit(unit *plannedUnit, sign int) {
@@ -160,13 +168,15 @@ func (p *planner) findServer(unit uint64, getHealth HealthFunc) *worker {
 // addUnits gives the workers their assigned units, and with addsNewUnits those that they serve by the hash.
 // It returns the new replicas, and the units of unfit or leaving members.
 func (p *planner) addUnits(snapshot *Snapshot, getHealth HealthFunc, addsNewUnits bool) (orphans []*plannedUnit) {
+	isNewFleet := !slices.ContainsFunc(p.table.Units, func(unit Unit) bool { w := p.workersByID[unit.Member]; return w != nil && w.IsReporting })
 	for _, assigned := range p.table.Units {
 		load, hasLoad := snapshot.findLoad(assigned.ID)
-		unit, w := &plannedUnit{assigned, load}, p.workersByID[assigned.Member]
+		unit, w := &plannedUnit{Unit: assigned, load: load}, p.workersByID[assigned.Member]
 		switch {
 		case (w == nil || w.Health != Healthy) && !hasLoad && !unit.IsHead():
 			continue // Its callers use the hash already.
 		case w == nil || w.Health != Healthy || w.IsLeaving:
+			unit.isInherited = unit.IsHead() && load < minAssignedLoad && (w == nil || isNewFleet)
 			unit.load = max(unit.load, busyLoad) // After a restart no member has reported it yet. All such units would go to one member.
 			orphans = append(orphans, unit)
 		case !hasLoad && w.IsReporting && !w.isDrained:
@@ -187,7 +197,7 @@ func (p *planner) addUnits(snapshot *Snapshot, getHealth HealthFunc, addsNewUnit
 		if _, isAssigned := p.table.FindUnit(load.Unit); isAssigned || !addsNewUnits || load.Load < minAssignedLoad || len(p.units) >= maxUnitCount {
 			continue
 		}
-		w, unit := p.findServer(load.Unit, getConfirmedHealth), &plannedUnit{Unit{ID: load.Unit, Head: load.Head}, load.Load}
+		w, unit := p.findServer(load.Unit, getConfirmedHealth), &plannedUnit{Unit: Unit{ID: load.Unit, Head: load.Head}, load: load.Load}
 		if w == nil {
 			continue
 		}
@@ -225,6 +235,21 @@ func (p *planner) reassignUnits(orphans []*plannedUnit, getHealth HealthFunc) {
 			best.hasMoved = true
 		}
 	}
+}
+
+// releaseInheritedHeads leaves to the hash each inherited head that shares its member with another, and reports whether there is one.
+// The first members of a fleet would otherwise keep all heads, however many members join before the load arrives.
+func (p *planner) releaseInheritedHeads() bool {
+	unitCount := len(p.units)
+	p.units = slices.DeleteFunc(p.units, func(unit *plannedUnit) bool {
+		w := p.workersByID[unit.Member]
+		isReleased := unit.isInherited && w != nil && w.busyHeadCount > 1 && slices.Contains(w.units, unit)
+		if isReleased {
+			w.removeUnit(unit)
+		}
+		return isReleased
+	})
+	return len(p.units) < unitCount
 }
 
 // isGain compares the load of a move's source before it with that of its destination after it.
@@ -269,8 +294,7 @@ func (p *planner) balanceLoad(isStoreRefusing bool) {
 			if unit == nil {
 				break
 			}
-			source.units = slices.DeleteFunc(source.units, func(other *plannedUnit) bool { return other == unit })
-			source.countUnit(unit, -1)
+			source.removeUnit(unit)
 			if destination.addUnit(unit); unit.load >= busyLoad {
 				source.hasMoved, destination.hasMoved = source.isDrained || !source.isCrowded() && !source.IsSlow, true
 				remainingCount--

@@ -312,3 +312,41 @@ func TestHeadWithMostOfItsOwnersLoadStaysWhileOthersMove(t *testing.T) {
 		t.Errorf("headCount=%d at owner=%d, and the busiest head at %d, expected only that head at the owner", headCounts[0], owner, f.owners[f.loads[0].Unit])
 	}
 }
+
+// The first members of a new fleet find the assignment of the previous one, and the load arrives after the others have joined.
+func TestFirstMembersOfNewFleetDoNotKeepAllHeads(t *testing.T) {
+	const memberCount, headCount, maxHeadCount = 600, 40, 3
+	for _, remainingCount := range []int{0, 2} { // Members of the previous fleet that have not left the roster.
+		f := newFleetModel(1, remainingCount+3, headCount, 0)
+		loads := f.loads
+		for index, id := range f.ids {
+			if f.members[id].health = Down; index >= remainingCount {
+				f.removeMember(id)
+			}
+		}
+		f.loads, f.tracker = nil, Tracker{}
+		for _, addedCount := range []int{4, memberCount - 4} {
+			for range addedCount {
+				f.addMember()
+			}
+			f.runRounds(10)
+		}
+		f.loads = loads
+		f.routeLoads(f.table.Assignment)
+		if headCounts, _ := f.countUnits(f.ids...); slices.Max(headCounts) > maxHeadCount {
+			t.Errorf("remainingCount=%d: one member serves %d heads, expected at most %d", remainingCount, slices.Max(headCounts), maxHeadCount)
+		}
+	}
+}
+
+// The coordinator has failed too, so its successor knows no load of the lost heads.
+func TestFailoverKeepsHeadsWithoutReportedLoadAssigned(t *testing.T) {
+	const headCount = 30
+	f := newFleetModel(1, 8, headCount, 0)
+	failedID := f.owners[f.loads[0].Unit]
+	f.members[failedID].health, f.tracker = Down, Tracker{}
+	f.loads = slices.DeleteFunc(f.loads, func(load UnitLoad) bool { return f.owners[load.Unit] == failedID })
+	if f.runRounds(1); len(f.table.Units) != headCount || slices.Contains(f.table.ListMembers(), failedID) {
+		t.Errorf("units=%+v, expected %d, and none at member %d", f.table.Units, headCount, failedID)
+	}
+}
