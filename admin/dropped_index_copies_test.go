@@ -51,6 +51,41 @@ func TestCopiesLoseValuesOfDroppedIndex(t *testing.T) {
 	}
 }
 
+// createWithDroppedIndex returns a database in format 3 whose manifest has "SECRET".
+func createWithDroppedIndex(t *testing.T) *ledger.DB {
+	t.Helper()
+	ctx, names := t.Context(), table.NewTable[int, string]("names")
+	db := openDatabase(t, memstore.NewStore(), createInFormat3)
+	table.NewIndex(names, "upper", func(_ int, name string) string { return strings.ToUpper(name) })
+	mustSucceed(t, getError(db.RunTransaction(ctx, func(tx *ledger.Tx) error {
+		names.PutRecord(tx, 1, "secret")
+		return nil
+	})))
+	mustSucceed(t, names.DropIndex(ctx, db, "upper", jobtest.WithNewID()))
+	return db
+}
+
+func TestCopiesOfEarlierFormatLoseValuesOfDroppedIndex(t *testing.T) {
+	for _, hasHistory := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			ctx, source := t.Context(), createWithDroppedIndex(t)
+			importedStore, restoredStore, backupStore := memstore.NewStore(), memstore.NewStore(), memstore.NewStore()
+			export := exportDatabase(t, source, admin.ExportOptions{History: hasHistory})
+			mustSucceed(t, getError(admin.BackUpDatabase(ctx, source, backupStore, admin.BackupOptions{History: hasHistory})))
+			for range 2 {
+				mustSucceed(t, getError(admin.ImportRecords(ctx, importedStore, strings.NewReader(export), admin.ImportOptions{JobID: "import"})))
+				mustSucceed(t, getError(admin.RestoreDatabase(ctx, restoredStore, backupStore, admin.RestoreOptions{JobID: "restore"})))
+				for _, store := range []*memstore.Store{importedStore, restoredStore} {
+					requireNoRemnant(t, store, "SECRET")
+					if record, err := table.NewTable[int, string]("names").LoadRecord(ctx, openDatabase(t, store), 1); err != nil || record.Value != "secret" {
+						t.Errorf("record=%v err=%v, expected the name", record, err)
+					}
+				}
+			}
+		})
+	}
+}
+
 // The replicator is killed at each PUT of the passes that follow the primary's finalization.
 func TestStandbyRecordsNoScrubBeforeItsErasure(t *testing.T) {
 	for maxPutCount, isKilled := int64(0), true; isKilled && !t.Failed(); maxPutCount++ {

@@ -110,6 +110,8 @@ func ImportRecords(ctx context.Context, store objectstore.Store, input io.ReadSe
 		return err
 	})
 	switch {
+	case err == nil && report.IsBulkLoad && job.hasTables && !options.SkipTables:
+		return report, scrubLoadedManifests(ctx, store, options.DatabaseOptions)
 	case err != nil || report.IsBulkLoad || report.RecordCount == 0 && !exists:
 		return report, err
 	case job.hasTables && !job.isSorted:

@@ -67,7 +67,10 @@ func RestoreDatabase(ctx context.Context, store, source objectstore.Store, optio
 			return json.Unmarshal(result, &report)
 		})
 	})
-	return report, err
+	if err != nil {
+		return report, err
+	}
+	return report, scrubLoadedManifests(ctx, store, options.DatabaseOptions)
 }
 
 // restoreJob is one call of RestoreDatabase.

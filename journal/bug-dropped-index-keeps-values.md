@@ -15,8 +15,14 @@
 **Fix.** The drop ends with a purge that clears the sections. No version changes, so the catalog records that purge. A standby repeats it, and an increment replaces the table.
 A backfill copies no section of a dropped index, and a reader whose reference is outdated loads the new manifest. The purge needs format 4, so finalization runs it for the earlier drops.
 
+**Second fix.** A model-run test found the values in a restore of a backup from before format 4. A copy has that format at once, so no finalization follows. A restore, and an import of tables, now end with the same purge.
+Clearing the sections during the load was rejected on paper: each part would need the catalog of the backup first. The cost is one more instance that reads the catalog, and a rewrite of each table with such a drop.
+
+**Wrong guess.** The same test found the values of an index that version 0.1 had dropped, after finalization. A step that scrubbed all tables of format 1 changed nothing, and was discarded.
+That version has no manifests. The values are the history of the entries, which its drop deleted and did not erase. `FinishDrops`, and any later drop or erasure of a record, erases them.
+
 **What stays.** A database that is read-only during its finalization keeps the earlier values until the next `DropIndex` of each table, which may name an absent index.
 
 **Cost.** `DropIndex` rewrites the leaves of its table: 12.2 s instead of 7.5 s for 10,000 records, and 1,640 PUTs and LISTs instead of 539. The next increment has the whole table.
 
-**Tests.** Those in `dropped_index_test.go` and `TestCopiesLoseValuesOfDroppedIndex` failed before the fix.
+**Tests.** Those in `dropped_index_test.go` and `TestCopiesLoseValuesOfDroppedIndex` failed before the fix. `TestCopiesOfEarlierFormatLoseValuesOfDroppedIndex` failed before the second.

@@ -76,6 +76,16 @@ func ScrubAllManifests(ctx context.Context, e *engine.Engine) error {
 	return removal.NewRemover(e).FinishImplicitErasure(ctx)
 }
 
+// ScrubLoadedManifests is ScrubAllManifests for a copy. It accepts a catalog that this version cannot read, so that such a backup can be restored.
+func ScrubLoadedManifests(ctx context.Context, e *engine.Engine) error {
+	if _, err := loadCatalog(ctx, e); errors.Is(err, failure.ErrCorrupt) || errors.Is(err, failure.ErrNewerFormat) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	return ScrubAllManifests(ctx, e)
+}
+
 func loadCatalog(ctx context.Context, e *engine.Engine) (c *catalog.Catalog, err error) {
 	err = catalog.RunStep(ctx, e, func(ctx context.Context) (err error) {
 		c, err = catalog.LoadCatalog(ctx, e)
