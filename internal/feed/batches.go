@@ -51,13 +51,41 @@ func (f *follower) getLargeTimestampSize() int { return f.getBufferSize() + f.ge
 
 // markLargeTimestamp lets all changes at timestamp span batches if a direct load stored them, and reports whether it did.
 // A load can put a whole database at one timestamp. Commits share one only if they are concurrent, so they stay whole.
-func (f *follower) markLargeTimestamp(timestamp uint64) (bool, error) {
+// changes has the known changes at timestamp, and may have others.
+func (f *follower) markLargeTimestamp(ctx context.Context, timestamp uint64, changes []tree.Entry) (bool, error) {
 	lastLoaded, err := f.findLastLoadedTimestamp()
+	// Versions up to 0.4 did not store the last timestamp of a load.
+	if source := (sampleSource{timestamp, len(changes)}); err == nil && timestamp > lastLoaded && timestamp != f.largeTimestamp && source != f.lastSampled {
+		f.lastSampled = source
+		lastLoaded, err = f.reader.FindLoadedTimestamp(ctx, sampleKeys(changes, timestamp))
+	}
 	if err != nil || timestamp > lastLoaded {
 		return false, err
 	}
 	f.largeTimestamp = timestamp
 	return true, nil
+}
+
+// sampleSource identifies the arguments of sampleKeys. Further changes may have the first keys that have not been rewritten.
+type sampleSource struct {
+	timestamp   uint64
+	changeCount int
+}
+
+// sampleKeys returns up to maxSampledKeyCount evenly spaced keys of the changes at timestamp.
+func sampleKeys(changes []tree.Entry, timestamp uint64) (sampled []string) {
+	const maxSampledKeyCount = 64
+	var keys []string
+	for index := range changes {
+		if changes[index].Timestamp == timestamp {
+			keys = append(keys, changes[index].Key)
+		}
+	}
+	slices.Sort(keys)
+	for part := range slices.Chunk(keys, 1+len(keys)/maxSampledKeyCount) {
+		sampled = append(sampled, part[0])
+	}
+	return sampled
 }
 
 // isDivisible reports whether the transaction of change need not be in one batch. A loaded version may belong to none.
@@ -190,7 +218,7 @@ func (f *follower) loadBatch(ctx context.Context, changes []tree.Entry) (count i
 			return f.loadBatch(ctx, changes)
 		}
 		if timestampSize += getMemorySize(change); timestampSize > f.getLargeTimestampSize() && !f.isDivisible(change) {
-			if isMarked, err := f.markLargeTimestamp(change.Timestamp); err != nil {
+			if isMarked, err := f.markLargeTimestamp(ctx, change.Timestamp, changes); err != nil {
 				return 0, err
 			} else if isMarked {
 				f.sortForDelivery(changes)

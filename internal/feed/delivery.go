@@ -151,7 +151,7 @@ func (f *follower) deliverLargeTransactions(ctx context.Context) error {
 		}
 	}
 	if retainedSize > f.getLargeTimestampSize() {
-		if _, err := f.markLargeTimestamp(f.buffered[0].Timestamp); err != nil {
+		if _, err := f.markLargeTimestamp(ctx, f.buffered[0].Timestamp, f.buffered); err != nil {
 			return err
 		}
 	}

@@ -118,6 +118,8 @@ type follower struct {
 	firstWholeAppends map[appendGroup]string
 	// largeTimestamp is the last timestamp of a direct load whose small transactions have exceeded getLargeTimestampSize.
 	largeTimestamp uint64
+	// lastSampled keeps markLargeTimestamp from reading the same keys for each change of a batch.
+	lastSampled sampleSource
 	// findLastLoadedTimestamp is bulk.FindLastTimestamp for this database. Only its first call sends requests.
 	findLastLoadedTimestamp func() (uint64, error)
 	// gaps has those that delivered has not passed. Each batch repeats them, because its changes may precede the missing ones.

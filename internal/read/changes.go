@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sort"
 
+	"github.com/nuvola-fleet/ledger/internal/base/atomicmax"
 	"github.com/nuvola-fleet/ledger/internal/base/background"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
@@ -68,6 +69,26 @@ func (r Reader) checkValueIsAbsent(ctx context.Context, view *partition.View, ke
 	r.AcceptsErasures = true
 	version, err := r.findVisibleVersion(ctx, view, key, nil, NewSnapshot(timestamp))
 	return version.IsTombstone(), err
+}
+
+// FindLoadedTimestamp returns the highest timestamp of the current versions of keys that a direct load has stored, or 0.
+// Only those have the revision 0 in a live tree.
+func (r Reader) FindLoadedTimestamp(ctx context.Context, keys []string) (uint64, error) {
+	var highest atomicmax.Uint64
+	err := background.RunParallel(ctx, len(keys), func(ctx context.Context, index int) error {
+		view, err := r.Partitions.LoadExtent(ctx, head.Extent{Keys: keyrange.ForKey(keys[index]), Count: 1}, partition.Freshness{})
+		if err != nil {
+			return err
+		}
+		return r.Partitions.ReadTrees(ctx, view, keys[index], func(view *partition.View) error {
+			version, found, err := view.FindVersion(ctx, r.Partitions.Objects, keys[index])
+			if found && version.Revision == 0 && !version.IsTombstone() {
+				highest.RaiseValue(version.Timestamp)
+			}
+			return err
+		})
+	})
+	return highest.GetValue(), err
 }
 
 // RecheckChanges reads the current heads of changes. It makes a stub of each change whose value has been erased. For
