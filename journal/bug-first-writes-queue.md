@@ -14,6 +14,7 @@
 | 300 tables from one instance | 146 timed out | None failed; the last took 0.7 s |
 | 40 tables from each of 8 instances | 217 timed out | None failed; the last took 3.6 s |
 
-**What stays.** One transaction that writes several new tables registers them one after another.
+**Second fix.** One transaction still registered its new tables one after another, and with 200 tables and 100 ms per request it timed out. It now adds all its edits to the waiting ones before it commits the first.
+That takes 0.7 s in virtual time, with one commit for the tables and one for their schema versions.
 
-**Tests.** `TestConcurrentFirstWritesShareCommitsOfCatalog` failed before. `TestTableThatExceedsCatalogFailsNoConcurrentFirstWrite` guards the size limit.
+**Tests.** `TestConcurrentFirstWritesShareCommitsOfCatalog` and `TestTransactionRegistersItsNewTablesInOneCommit` failed before. `TestTableThatExceedsCatalogFailsNoConcurrentFirstWrite` guards the size limit.

@@ -75,3 +75,38 @@ func TestTableThatExceedsCatalogFailsNoConcurrentFirstWrite(t *testing.T) {
 		writers.Wait()
 	})
 }
+
+// The second transaction reads an index of an absent table, so its tables are registered between two runs.
+func TestTransactionRegistersItsNewTablesInOneCommit(t *testing.T) {
+	const tableCount, maxCatalogVersion = 200, 2 // One commit registers the tables, and one records their schema versions.
+	for _, readsIndex := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			db := openSlowInstance(t)
+			var tables []*table.Table[string, rankedTask]
+			for index := range tableCount {
+				tables = append(tables, table.NewTable[string, rankedTask](fmt.Sprint("tasks", index), table.WithSchemaVersion(1)))
+			}
+			byRank, startedAt := table.DeclareIndex[string](tables[0], "rank", table.OnField("Rank")), time.Now()
+			_, err := db.RunTransaction(t.Context(), func(tx *ledger.Tx) (err error) {
+				if readsIndex {
+					_, err = byRank.GetRange(tx, table.Query{})
+				}
+				for _, tasks := range tables {
+					tasks.ReplaceRecord(tx, "key", rankedTask{})
+				}
+				return err
+			})
+			t.Logf("readsIndex=%t: %v", readsIndex, time.Since(startedAt))
+			requireSuccess(t, err)
+			c := requireResult(catalog.LoadCatalog(t.Context(), engine.UnwrapHandle(db)))(t)
+			if len(c.Tables) != tableCount || c.Version > maxCatalogVersion {
+				t.Errorf("readsIndex=%t: tableCount=%d version=%d, expected %d and at most %d", readsIndex, len(c.Tables), c.Version, tableCount, maxCatalogVersion)
+			}
+			for name, stored := range c.Tables {
+				if stored.SchemaVersion != 1 {
+					t.Errorf("name=%s schemaVersion=%d, expected 1", name, stored.SchemaVersion)
+				}
+			}
+		})
+	}
+}

@@ -14,6 +14,24 @@ import (
 
 // RecordNotation returns when the catalog has schemaVersion, or a higher one, and what d knows of its keys and indexes.
 func RecordNotation(ctx context.Context, e *engine.Engine, d *TableDeclaration, schemaVersion uint64) error {
+	var notations Notations
+	notations.AddTable(e, d, schemaVersion)
+	return notations.CommitEdits(ctx, e)
+}
+
+// Notations is RecordNotation for several tables, in one commit. The zero value is empty.
+type Notations struct{ edits []*sharedEdit }
+
+// CommitEdits returns when the catalog has the notations of all added tables.
+func (n *Notations) CommitEdits(ctx context.Context, e *engine.Engine) error {
+	if len(n.edits) == 0 {
+		return nil
+	}
+	return commitEdits(ctx, e, n.edits)
+}
+
+// AddTable adds d, unless the cached catalog has its notation.
+func (n *Notations) AddTable(e *engine.Engine, d *TableDeclaration, schemaVersion uint64) {
 	isRecorded := func(c *Catalog) bool {
 		table, err := c.GetTable(d) // After a drop, the fence refuses the write.
 		return err != nil || table.SchemaVersion >= schemaVersion && (c.isFull() || table.SchemaChanges.HasVersionOf(d.Values) && (table.HasLeases || !d.HasLeases)) &&
@@ -21,7 +39,7 @@ func RecordNotation(ctx context.Context, e *engine.Engine, d *TableDeclaration, 
 			!slices.ContainsFunc(d.Float64Positions, func(position int) bool { return !slices.Contains(table.Float64Positions, position) })
 	}
 	if isRecorded(GetCatalogCache(e).Newest.Load()) {
-		return nil
+		return
 	}
 	edit := &sharedEdit{func(c *Catalog) bool { return !isRecorded(c) }, func(c *Catalog) {
 		table := c.Tables[d.Name]
@@ -38,8 +56,7 @@ func RecordNotation(ctx context.Context, e *engine.Engine, d *TableDeclaration, 
 			}
 		}
 	}}
-	_, err := edit.commitEdit(ctx, e)
-	return err
+	n.edits = append(n.edits, edit)
 }
 
 // isFull reports whether c has no room for what only lets an untyped write or a job accept more: StoredTable.SchemaChanges, StoredTable.HasLeases, and decoders that are all plain.

@@ -68,6 +68,21 @@ func (edit *sharedEdit) commitEdit(ctx context.Context, e *engine.Engine) (*Cata
 	return c, engine.HideUnknownOutcome(err) // The caller has not sent its own writes.
 }
 
+// commitEdits is commitEdit for each of edits. The first commit has them all, unless they exceed the size limit together.
+func commitEdits(ctx context.Context, e *engine.Engine, edits []*sharedEdit) error {
+	pending := &GetCatalogCache(e).pending
+	for _, edit := range edits {
+		pending.addEdit(edit)
+		defer pending.removeEdit(edit)
+	}
+	for _, edit := range edits {
+		if _, err := edit.commitEdit(ctx, e); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 func (edit *sharedEdit) applyIfNeeded(c *Catalog) (isChanged bool) {
 	if isChanged = edit.isNeeded(c); isChanged {
 		edit.apply(c)

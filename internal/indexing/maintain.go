@@ -93,9 +93,31 @@ func (s *RunState) bindTable(d *catalog.TableDeclaration) (*catalog.BoundTable, 
 	return table, nil
 }
 
-// needsRegistration reports whether a write of the run is to register d. The instance has loaded a catalog.
-func (s *RunState) needsRegistration(d *catalog.TableDeclaration) bool {
-	return s.isApplicationWrite && catalog.GetCatalogCache(s.Engine).Newest.Load().Tables[d.Name] == nil
+// listUnregisteredTables returns the tables that the writes of the run are to register, as far as the cached catalog shows.
+func (s *RunState) listUnregisteredTables() (tables []*catalog.TableDeclaration) {
+	cached := catalog.GetCatalogCache(s.Engine).Newest.Load()
+	for _, change := range s.changes {
+		if s.isApplicationWrite && (cached == nil || cached.Tables[change.table.Name] == nil) && !slices.Contains(tables, change.table) {
+			tables = append(tables, change.table)
+		}
+	}
+	return tables
+}
+
+// registerTables spares bindTable a commit of the catalog for each of several new tables.
+func (s *RunState) registerTables() error {
+	tables := s.listUnregisteredTables()
+	if s.hasReadCatalog && len(tables) > 0 { // A registration would conflict with the run's own read of the catalog, or wait for its lock.
+		s.unregisteredTables = tables
+		return engine.ErrRerun
+	}
+	if len(tables) < 2 {
+		return nil
+	}
+	if _, err := catalog.LoadCatalog(s.Context, s.Engine); err != nil {
+		return err
+	}
+	return catalog.RegisterTables(s.Context, s.Engine, s.listUnregisteredTables())
 }
 
 // getFinalEntries returns the entries that the commit gives the record of change.
@@ -117,14 +139,8 @@ func (s *RunState) getFinalEntries(change *recordChange) ([]catalog.IndexEntry, 
 
 // finishWrites completes the writes of the closure, from the old and the final state of each record.
 func (s *RunState) finishWrites() error {
-	for _, change := range s.changes {
-		// A registration would conflict with the run's own read of the catalog, or wait for its lock.
-		if s.hasReadCatalog && s.needsRegistration(change.table) {
-			s.unregisteredTables = append(s.unregisteredTables, change.table)
-		}
-	}
-	if len(s.unregisteredTables) > 0 {
-		return engine.ErrRerun
+	if err := s.registerTables(); err != nil {
+		return err
 	}
 	var search entrySearch
 	err := s.visitOldRecords(s.changes, func(change *recordChange) error {

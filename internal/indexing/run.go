@@ -115,10 +115,8 @@ func (s *RunState) ExplainFailure(err error) error {
 		return engine.ErrRerun
 	}
 	if errors.Is(err, engine.ErrRerun) {
-		for _, d := range s.unregisteredTables {
-			if _, err := catalog.RegisterTable(s.Context, s.Engine, d); err != nil {
-				return err
-			}
+		if err := catalog.RegisterTables(s.Context, s.Engine, s.unregisteredTables); err != nil {
+			return err
 		}
 	}
 	// Any refusal of finishWrites, and the size of a commit, may come from an index that has been dropped.

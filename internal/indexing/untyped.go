@@ -27,6 +27,7 @@ func (s *RunState) LoadStoredTable(d *catalog.TableDeclaration) (_ *catalog.Stor
 
 // recordNotations precedes the commit of the run's records.
 func (s *RunState) recordNotations() error {
+	var notations catalog.Notations
 	for _, table := range s.tables {
 		var maxVersion uint64
 		for _, change := range s.changes {
@@ -34,11 +35,9 @@ func (s *RunState) recordNotations() error {
 				maxVersion = max(maxVersion, version)
 			}
 		}
-		if err := catalog.RecordNotation(s.Context, s.Engine, table.TableDeclaration, maxVersion); err != nil {
-			return err
-		}
+		notations.AddTable(s.Engine, table.TableDeclaration, maxVersion)
 	}
-	return nil
+	return notations.CommitEdits(s.Context, s.Engine)
 }
 
 // requireCanonicalValues refuses a record from a writer without its Go type, if that type may decode an indexed field to a value with another text.
