@@ -146,13 +146,14 @@ func exportVersion(entry tree.Entry) Entry {
 	return exported
 }
 
+// exportEntries clears entries, so that a large result is not in memory twice.
 func exportEntries(entries []tree.Entry) []Entry {
 	exported := make([]Entry, len(entries))
 	for index, entry := range entries {
 		if entry.IsTombstone() {
 			entry = tree.Entry{Key: entry.Key, Flags: tree.FlagTombstone}
 		}
-		exported[index] = exportVersion(entry)
+		exported[index], entries[index] = exportVersion(entry), tree.Entry{}
 	}
 	return exported
 }

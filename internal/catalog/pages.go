@@ -130,7 +130,11 @@ func (l Layout) walkParents(ctx context.Context, source engine.Source, scan read
 		prefix := cmp.Or(l.GetParentPrefix(key), key)
 		return prefix, keyrange.ForPrefix(prefix + l.Infix)
 	}, func(ctx context.Context, scan read.Scan) ([]tree.Entry, error) {
-		return l.GetRecords(ctx, source, scan)
+		records, err := l.GetRecords(ctx, source, scan)
+		for index := range records { // Each parent may have a leaf of its own.
+			records[index].DetachFromNode()
+		}
+		return records, err
 	})
 }
 
@@ -147,6 +151,7 @@ func walkPrefixes(
 		if err != nil || len(first) == 0 {
 			return entries, err
 		}
+		first[0].DetachFromNode() // The source retains the bounds of its reads.
 		prefix, keys := selectKeys(first[0].Key)
 		page, err := getRange(ctx, scan.SelectPart(scan.Keys.IntersectRange(keys), scan.Limit-len(entries)))
 		if err != nil {

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"strings"
 
 	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
@@ -209,7 +210,7 @@ func (w *rangeWalk) visitHead(ctx context.Context, p *pin) error {
 	if lastKey != "" {
 		w.rest.Keys = w.rest.Keys.GetRemainder(lastKey, w.rest.Reverse)
 		if w.rest.Reverse {
-			keys.Start = lastKey
+			keys.Start = strings.Clone(lastKey) // The session would retain its leaf.
 		} else {
 			keys.End = lastKey + "\x00"
 		}

@@ -371,11 +371,17 @@ func (s *Session) getStatus(ctx context.Context, p *pin, in *head.Intent) (statu
 	return status, nil
 }
 
+// maxRetainedNodeCount is the most keys of a read whose entries point into their leaves. Each key may have a leaf of its own.
+const maxRetainedNodeCount = 128
+
 // GetEntries returns the committed version of each key, reading in parallel.
 func (s *Session) GetEntries(ctx context.Context, keys ...string) ([]tree.Entry, error) {
 	entries, batches := make([]tree.Entry, len(keys)), s.reader.groupKeys(ctx, keys)
 	err := background.RunInterleaved(ctx, len(keys), func(ctx context.Context, index int) (err error) {
 		entries[index], err = s.getEntry(ctx, keys[index], batches[keys[index]])
+		if len(keys) > maxRetainedNodeCount {
+			entries[index].DetachFromNode()
+		}
 		return err
 	})
 	if err != nil {

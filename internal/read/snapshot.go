@@ -161,6 +161,9 @@ func (r Reader) GetVersions(ctx context.Context, references []VersionReference) 
 				return err
 			}
 			entries[index], err = r.findVisibleVersion(ctx, view, reference.Key, committed, NewSnapshot(reference.Timestamp))
+			if len(references) > maxRetainedNodeCount {
+				entries[index].DetachFromNode()
+			}
 			if err == nil && entries[index].IsTombstone() && reference.Timestamp < view.HistoryFloors.GetRemovalTimestamp(reference.Key, head.RemovalTrimmed) {
 				return newErasedError(&tree.Entry{Timestamp: reference.Timestamp})
 			}

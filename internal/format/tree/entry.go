@@ -7,6 +7,7 @@ package tree
 import (
 	"context"
 	"slices"
+	"strings"
 
 	"github.com/nuvola-fleet/ledger/internal/format/codec"
 )
@@ -118,4 +119,12 @@ type Source interface {
 	GetCachedNode(id ObjectID) *Node
 	// GetNode returns the node, from the store if necessary.
 	GetNode(ctx context.Context, id ObjectID) (*Node, error)
+}
+
+// DetachFromNode copies the strings of e, so that e does not retain the node from which it was decoded. A large value has an object of its own.
+func (e *Entry) DetachFromNode() {
+	const maxCopiedValueSize = 4 << 10
+	if e.Key = strings.Clone(e.Key); len(e.Value) <= maxCopiedValueSize {
+		e.Value = strings.Clone(e.Value)
+	}
 }
