@@ -15,3 +15,13 @@
 **Wrong guess.** Smaller batches do not save time, and cost about 40% more here. The profile shows flushes: each spreads its 3,000 subtotals over the whole tree. Inserting the same records takes 50 s.
 
 **Test.** `TestDeletionBatchesFollowCountOfSubtotals`.
+
+**The time follows the job.** One instance in virtual time, with 50 ms per request and 100 tags of its own in each record. One run each:
+
+| Records | CPU seconds to insert | CPU seconds to delete | Virtual seconds to delete | PUTs to delete |
+| --- | --- | --- | --- | --- |
+| 750 | 2.5 | 3.0 | 3.7 | 913 |
+| 1,500 | 5.1 | 6.0 | 6.0 | 1,990 |
+| 3,000 | 10.7 | 15.1 | 12.5 | 4,462 |
+
+A subtotal costs 40 to 50 µs to delete and 33 to 36 to insert. The remaining 40% is the price of the bounded memory, so nothing was changed.

@@ -19,7 +19,7 @@ A backfill copies no section of a dropped index, and a reader whose reference is
 Clearing the sections during the load was rejected on paper: each part would need the catalog of the backup first. The cost is one more instance that reads the catalog, and a rewrite of each table with such a drop.
 
 **Wrong guess.** The same test found the values of an index that version 0.1 had dropped, after finalization. A step that scrubbed all tables of format 1 changed nothing, and was discarded.
-That version has no manifests. The values are the history of the entries, which its drop deleted and did not erase. `FinishDrops`, and any later drop or erasure of a record, erases them.
+That version has no manifests. The values are the history of the entries, which its drop deleted and did not erase. Any later drop, or erasure of a record, erases them.
 
 **What stays.** A database that is read-only during its finalization keeps the earlier values until the next `DropIndex` of each table, which may name an absent index.
 
