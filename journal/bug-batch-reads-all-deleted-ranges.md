@@ -13,4 +13,7 @@ and each erasure beside an import, read all of them into one sorted set.
 | Join ranges above a count | The job would skip keys that nobody has deleted |
 | Append the ranges, and cache them in the job | The memory would grow again, and a repeated deletion would add an entry each time |
 
+**Failed attempt.** Keys that begin with the start of their range, so that a batch reads only the ranges that start at or below its last key. Of 1,000 ranges, it read 1 for the first key, 500 for the middle one and 1,000 for the last.
+That halves the time and keeps its growth, because a range with any lower start may cover the batch. Disjoint ranges would need joining, so concurrent deletions would conflict. It was discarded.
+
 **Tests.** `TestDeletedRangesAreReadInPages`. `TestBatchReadsOnlyDeletedRangesNearItsKeys` is an expected failure.

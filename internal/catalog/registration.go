@@ -13,6 +13,11 @@ import (
 // Every write needs a catalog that has its table, so a table that the catalog lacks is empty, and its indexes are complete.
 // No read registers a table. An application's write or import does, and so does a change of the indexes of a table that has never been dropped.
 
+// RegisterTable returns a catalog that has d.
+func RegisterTable(ctx context.Context, e *engine.Engine, d *TableDeclaration) (*Catalog, error) {
+	return registerTable(ctx, e, d, d.isAbsentFrom)
+}
+
 // RegisterTables adds those of declarations that the catalog lacks, in one commit.
 func RegisterTables(ctx context.Context, e *engine.Engine, declarations []*TableDeclaration) (err error) {
 	edits := make([]*sharedEdit, len(declarations))
@@ -29,7 +34,7 @@ func (d *TableDeclaration) isAbsentFrom(c *Catalog) bool { return c.Tables[d.Nam
 // BindOrRegisterTable is BindTable that first registers d if c lacks it. Another call may have done so since c was loaded.
 func (c *Catalog) BindOrRegisterTable(ctx context.Context, e *engine.Engine, d *TableDeclaration) (_ *BoundTable, err error) {
 	if c.Tables[d.Name] == nil {
-		if c, err = registerTable(ctx, e, d, d.isAbsentFrom); err != nil {
+		if c, err = RegisterTable(ctx, e, d); err != nil {
 			return nil, err
 		}
 	}
