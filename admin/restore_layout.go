@@ -13,7 +13,8 @@ import (
 // The parts of a backup are fixed, and the partitions of its database change. A piece is the keys that are in one part and in one restored partition.
 
 // planPieces follows the removal of the erased starts from j.plan. Only the last pass that the job reads has no start key that
-// an erasure has removed, so its layout is restored. It may lack the partitions of data that was deleted after the restored pass, so those of the plan stay too.
+// an erasure has removed. A start key that the restored pass lacks may be derived from a later record, whose erasure could not find it.
+// The job so takes the start keys of the restored pass that the last one has too, or that are in the plan, which every pass checks.
 func (j *restoreJob) planPieces(ctx context.Context, parameters restoreParameters) (err error) {
 	if j.pieces = j.plan; !parameters.HasLastLayout {
 		return nil
@@ -26,7 +27,10 @@ func (j *restoreJob) planPieces(ctx context.Context, parameters restoreParameter
 	if err != nil {
 		return err
 	}
-	pieces := slices.Clone(last)
+	var pieces []backupPart
+	if parameters.HasRestoredLayout {
+		pieces = slices.DeleteFunc(slices.Clone(restored), func(part backupPart) bool { return !last.hasStart(part) })
+	}
 	for _, part := range j.plan.Parts {
 		part.StartsPartition = part.StartsPartition && (!parameters.HasRestoredLayout || restored.hasStart(part))
 		pieces = append(pieces, part)

@@ -52,11 +52,17 @@ func TestRestoreHasPartitionsOfItsLastBackup(t *testing.T) {
 			t.Errorf("RecordCount=%d, expected 24", report.RecordCount)
 		}
 
+		splitAtKeys(t, db, "zz/")
+		putKeysUnder(t, db, 3, "zz/")
+		backUp()
+		restore(admin.RestoreOptions{Until: second.Timestamp}, all...)
+		mergeAtKey(t, db, "zz/")
+
 		mustSucceed(t, db.EraseRange(ctx, ledger.KeyRange{Prefix: "user/"}, jobtest.WithNewID()))
 		backUp()
 		store, _ = restore(admin.RestoreOptions{}, "empty/", "f/", "kept/", "org/2", "zone/ coarse")
 		requireNoRemnant(t, store, "secret")
-		store, _ = restore(admin.RestoreOptions{Until: first.Timestamp}, "empty/", "f/", "kept/", "merged/ coarse", "org/2", "zone/ coarse")
+		store, _ = restore(admin.RestoreOptions{Until: first.Timestamp}, "kept/", "merged/ coarse")
 		requireNoRemnant(t, store, "secret")
 		restore(admin.RestoreOptions{Until: second.Timestamp, KeepErased: true}, all...)
 	})

@@ -14,7 +14,7 @@
 | **A layout object for each pass. The task of a part writes one piece for each partition that it overlaps** | Chosen |
 
 **Erased start keys.** A layout omits those that are erased by its time. A restore of an earlier state applies the later erasures too, and no later pass checks the start keys of every earlier layout.
-It therefore takes the layout of the last pass. It adds the start keys of the plan that the restored pass still had, which every pass checks.
+It therefore takes those start keys of the restored pass that the last pass has too, or that are in the plan, which every pass checks. Taking the whole last layout [was a fault](bug-start-key-outlasts-its-record.md).
 
 **Compatibility.** Version 0.5 ignores the layouts. A job that it has begun, a backup whose last pass it has run, and the first copy of a standby use the partitions of the plan.
 

@@ -2,6 +2,7 @@ package removal_test
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -14,6 +15,7 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
 	"github.com/nuvola-fleet/ledger/internal/format/tree"
 	"github.com/nuvola-fleet/ledger/internal/lab/jobtest"
+	"github.com/nuvola-fleet/ledger/internal/lab/knownbug"
 	"github.com/nuvola-fleet/ledger/internal/lab/remnants"
 	"github.com/nuvola-fleet/ledger/internal/read"
 	"github.com/nuvola-fleet/ledger/objectstore"
@@ -69,18 +71,61 @@ func TestRestoreReturnsNoErasedStartKey(t *testing.T) {
 	}, func(d *database) error { return eraseUsers(d.t.Context(), d.db) }, 4)
 }
 
+func (d *database) splitAtSecretEntry() {
+	var entryKey string
+	scan := read.Scan{Keys: keyrange.ForPrefix(head.IndexEntryPrefix)}
+	d.requireError(engine.UnwrapHandle(d.db).GetReader().ScanEntries(d.t.Context(), scan, read.Options{}, func(entry tree.Entry) bool {
+		entryKey = entry.Key
+		return !secretPattern.MatchString(entryKey)
+	}), nil)
+	d.splitWithSalt(d.db, entryKey)
+}
+
 func TestRestoreReturnsNoErasedStartKeyOfIndex(t *testing.T) {
 	checkRestoreAfterErasure(t, func(d *database) {
 		d.putMember(memberKey{"acme", 1}, member{Email: "secret@test.example"})
 		d.putMember(memberKey{"acme", 2}, member{Email: "zoe"})
-		var entryKey string
-		scan := read.Scan{Keys: keyrange.ForPrefix(head.IndexEntryPrefix)}
-		d.requireError(engine.UnwrapHandle(d.db).GetReader().ScanEntries(d.t.Context(), scan, read.Options{}, func(entry tree.Entry) bool {
-			entryKey = entry.Key
-			return !secretPattern.MatchString(entryKey)
-		}), nil)
-		d.splitWithSalt(d.db, entryKey)
+		d.splitAtSecretEntry()
 	}, func(d *database) error {
 		return members.EraseRecord(d.t.Context(), d.db, memberKey{"acme", 1}, jobtest.WithNewID())
 	}, 0)
+}
+
+// An erasure finds the start keys in an index through the stored versions of its record.
+func TestErasureLeavesNoStartKeyOfVersionThatDatabaseLacks(t *testing.T) {
+	for _, cause := range []string{"until", "as of", "no history"} {
+		t.Run(cause, func(t *testing.T) {
+			reportError := t.Errorf
+			if cause != "until" {
+				reportError = knownbug.ExpectFailure(t, "start-key-outlasts-its-record").Errorf
+			}
+			runInDatabase(t, func(t *testing.T, d *database) {
+				ctx, key, backup, store := t.Context(), memberKey{"acme", 1}, memstore.NewStore(), memstore.NewStore()
+				backUp := func() ledger.Timestamp {
+					report, err := admin.BackUpDatabase(ctx, d.db, backup, admin.BackupOptions{History: cause != "no history"})
+					d.requireError(err, nil)
+					return report.Timestamp
+				}
+				d.putMember(key, member{Email: "zoe"})
+				options := admin.RestoreOptions{JobID: "restore", Until: backUp()}
+				d.putMember(key, member{Email: "secret@test.example"})
+				d.splitAtSecretEntry()
+				d.putMember(key, member{Email: "zoe"})
+				switch last := backUp(); cause {
+				case "as of":
+					options.Until, options.AsOf = 0, options.Until+1
+				case "no history":
+					options.Until = last
+				}
+				d.requireError(getError(admin.RestoreDatabase(ctx, store, backup, options)), nil)
+				db, err := ledger.OpenDatabase(ctx, store)
+				d.requireError(err, nil)
+				d.requireError(errors.Join(members.EraseRecord(ctx, db, key, jobtest.WithNewID()), db.Close(ctx)), nil)
+				found, err := remnants.SearchStore(ctx, store, secretPattern)
+				if d.requireError(err, nil); len(found.ObjectNames) > 0 {
+					reportError("secrets=%v, expected none", found.ObjectNames)
+				}
+			})
+		})
+	}
 }
