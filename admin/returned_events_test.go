@@ -11,20 +11,21 @@ import (
 	"github.com/nuvola-fleet/ledger"
 	"github.com/nuvola-fleet/ledger/admin"
 	"github.com/nuvola-fleet/ledger/internal/lab/jobtest"
-	"github.com/nuvola-fleet/ledger/internal/lab/knownbug"
 	"github.com/nuvola-fleet/ledger/ledgertest"
 )
 
 // A consumer starts after each step. While it gets no error, it must have read every event that the stream has.
 func TestConsumerMissesNoEventThatImportReturns(t *testing.T) {
 	for seed := range uint64(40) {
-		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			synctest.Test(t, func(t *testing.T) { runConsumersBesideImports(t, rand.New(rand.NewPCG(seed, 0))) })
-		})
+		for _, hasErasures := range []bool{false, true} {
+			t.Run(fmt.Sprint(seed, " hasErasures=", hasErasures), func(t *testing.T) {
+				synctest.Test(t, func(t *testing.T) { runConsumersBesideImports(t, rand.New(rand.NewPCG(seed, 0)), hasErasures) })
+			})
+		}
 	}
 }
 
-func runConsumersBesideImports(t *testing.T, random *rand.Rand) {
+func runConsumersBesideImports(t *testing.T, random *rand.Rand, hasErasures bool) {
 	ctx, database := t.Context(), ledgertest.NewDatabase(t)
 	database.EnableStoreTime()
 	db := database.OpenInstance().DB
@@ -36,9 +37,13 @@ func runConsumersBesideImports(t *testing.T, random *rand.Rand) {
 		readKeys map[string]bool
 	}
 	var consumers []*consumer
+	operationCount := 10
+	if hasErasures {
+		operationCount = 14
+	}
 	for step := range 16 {
 		key, hasReturnedEvents := keys[random.IntN(len(keys))], false
-		switch random.IntN(10) {
+		switch random.IntN(operationCount) {
 		case 0:
 			keys = append(keys, appendEvent(t, db))
 			exports = append(exports, exportDatabase(t, db, admin.ExportOptions{}))
@@ -53,6 +58,18 @@ func runConsumersBesideImports(t *testing.T, random *rand.Rand) {
 			options := admin.ImportOptions{JobID: fmt.Sprint("import", step), Overwrite: true}
 			mustSucceed(t, importFiles(ctx, database.GetStore(), options, exports[random.IntN(len(exports))]))
 			hasReturnedEvents = true
+		case 10, 11:
+			mustSucceed(t, db.EraseRange(ctx, ledger.KeyRange{Prefix: "log/"}, jobtest.WithNewID()))
+		case 12:
+			erased := ledger.KeyRange{Prefix: "log/", Start: key}
+			if other := keys[random.IntN(len(keys))]; other > key {
+				erased.End = other
+			} else if other < key {
+				erased.Start, erased.End = "", key
+			}
+			mustSucceed(t, db.EraseRange(ctx, erased, jobtest.WithNewID()))
+		case 13:
+			mustSucceed(t, db.EraseKey(ctx, key, jobtest.WithNewID()))
 		default:
 			commitWrites(t, db, func(tx *ledger.Tx) { tx.DeleteValue(key) })
 		}
@@ -132,7 +149,6 @@ func TestImportReturnsEventAgainAfterErasureOfLaterEvent(t *testing.T) {
 }
 
 func TestConsumerIsRefusedAfterImportReturnsErasedRangeWithEventThatItHasPassed(t *testing.T) {
-	bug := knownbug.ExpectFailure(t, "consumer-misses-returned-events")
 	synctest.Test(t, func(t *testing.T) {
 		database := ledgertest.NewDatabase(t)
 		db := database.OpenInstance().DB
@@ -142,7 +158,49 @@ func TestConsumerIsRefusedAfterImportReturnsErasedRangeWithEventThatItHasPassed(
 		mustSucceed(t, db.EraseRange(t.Context(), ledger.KeyRange{Prefix: "log/"}, jobtest.WithNewID()))
 		mustSucceed(t, importFiles(t.Context(), database.GetStore(), admin.ImportOptions{}, export))
 		if _, err := db.GetRange(t.Context(), ledger.Query{Prefix: "log/", After: position}); !errors.Is(err, ledger.ErrHistoryUnavailable) {
-			bug.Errorf("err=%v, expected ErrHistoryUnavailable", err)
+			t.Errorf("err=%v, expected ErrHistoryUnavailable", err)
 		}
 	})
+}
+
+// In each case, a consumer may be at the last of three events, and lack an earlier one.
+func TestConsumerIsRefusedAfterErasuresHideThatItHasPassedEvent(t *testing.T) {
+	// A step erases the events in [startIndex, endIndex), or deletes or expires the first of them.
+	type step struct {
+		kind                 string
+		startIndex, endIndex int
+	}
+	for name, steps := range map[string][]step{
+		"deletion before the erased events": {{"delete", 0, 1}, {"erase", 1, 3}},
+		"deletion among the erased events":  {{"delete", 1, 2}, {"erase", 1, 3}},
+		"deletion after the erasure":        {{"delete", 1, 2}, {"erase", 0, 3}, {"delete", 0, 1}},
+		"two erasures":                      {{"erase", 0, 1}, {"erase", 0, 3}},
+		"expiry":                            {{"expire", 0, 1}, {"erase", 0, 3}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				ctx, database := t.Context(), ledgertest.NewDatabase(t)
+				database.EnableStoreTime()
+				db := database.OpenInstance().DB
+				bounds := []string{appendEvent(t, db)}
+				time.Sleep(2 * time.Hour)
+				bounds = append(bounds, appendEvent(t, db), appendEvent(t, db), "log0")
+				export := exportDatabase(t, db, admin.ExportOptions{})
+				for _, next := range steps {
+					switch next.kind {
+					case "delete":
+						commitWrites(t, db, func(tx *ledger.Tx) { tx.DeleteValue(bounds[next.startIndex]) })
+					case "erase":
+						mustSucceed(t, db.EraseRange(ctx, ledger.KeyRange{Start: bounds[next.startIndex], End: bounds[next.endIndex]}, jobtest.WithNewID()))
+					case "expire":
+						mustSucceed(t, errors.Join(db.DeclareRetention("log/", ledger.Retention{MaxAge: time.Hour}), db.ApplyRetention(ctx)))
+					}
+				}
+				mustSucceed(t, importFiles(ctx, database.GetStore(), admin.ImportOptions{}, export))
+				if _, err := db.GetRange(ctx, ledger.Query{Prefix: "log/", After: bounds[2]}); !errors.Is(err, ledger.ErrHistoryUnavailable) {
+					t.Errorf("err=%v, expected ErrHistoryUnavailable", err)
+				}
+			})
+		})
+	}
 }

@@ -51,9 +51,27 @@ An import that returns 80,000 deleted events took 7.4 and 7.8 s of CPU time, aft
 
 **What no database can know.** A copy of a state from before the deletion, or a tenant's export of one, has no trace of it. A consumer that moves there has missed an event that was deleted, which the guarantee has always excluded.
 
-## What is open
+## An erasure destroyed the evidence
 
-An erasure of a raw stream's range destroys the deletion that a consumer had passed. If an import then returns the whole stream, that consumer continues without an error. An independent test found it.
+An erasure of a raw stream's range destroyed the deletion that a consumer had passed. If an import then returned the whole stream, that consumer continued without an error. An independent test found it.
 
-I tried a marker for every import over an erased range. It refuses that consumer, but also every raw position of the imported events, for good: `TestListingContinuesAfterRawAppendThatWasErasedAndImported`
-and `TestImportIntoCopyMarksErasedEvents` fail. A raw position is only a key, so it cannot say whether it was read before the erasure or after the import. `TestConsumerIsRefusedAfterImportReturnsErasedRangeWithEventThatItHasPassed` is expected to fail.
+I first tried a marker for every import over an erased range. It refuses that consumer, but also every raw position of the imported events, for good: `TestListingContinuesAfterRawAppendThatWasErasedAndImported`
+and `TestImportIntoCopyMarksErasedEvents` fail. A raw position is only a key, so it cannot say whether it was read before the erasure or after the import.
+
+**Fix.** An import already stores a gap if the head has purged a value that is later than the export. `MaxPurgedTimestamp` now also covers the end of an append that a consumer may have passed.
+Only an erasure that takes all later events of the stream with it does not count, so a stream that was exported, erased and imported still refuses nothing.
+
+The model got erasures of the stream, of parts of it and of single events, and found more:
+
+| Rule | Seeds with a missed event |
+| --- | --- |
+| Only purged deletions count | 80 of 1,000 |
+| An erasure of any part of the stream counts, also if earlier versions remain. A deletion of an absent key had made one | 9 of 1,000, with more kinds of ranges |
+| So do an expiry, and an erasure that leaves later events. A deleted event that returns below erased ones gets a return marker | 0 of 3,000 |
+
+**Wrong guess.** That a standby may count its own deletions. It makes one up for each erased value, and `TestImportIntoCopyMarksErasedEvents` failed. It copies the primary's timestamp.
+
+**Cost.** [More complete streams are refused](bug-complete-stream-is-refused.md) after an import: those with an erasure since the export, in a partition where any append has ended since then and was purged.
+A purge by version 0.5 counts only values, as before.
+
+**Tests.** `TestConsumerIsRefusedAfterImportReturnsErasedRangeWithEventThatItHasPassed` was the expected failure. `TestConsumerIsRefusedAfterErasuresHideThatItHasPassedEvent` has one case for each find of the model.

@@ -26,3 +26,9 @@ The import then also reads the last increment once more, and holds the keys of t
 
 An increment gives the floor of a trim, and not the age of what it has removed. So with a retention policy for idempotency records, the exception covers most erased ones too.
 A full export alone does not have the erased value, and passes on no removal of any key. `TestImportPassesOnErasureOfCallResultWithoutExactFloor` is expected to fail for both.
+
+| Further option, compared by reasoning | Why not |
+| --- | --- |
+| Compute the expiry from the retention policy that an increment carries | It has no history, and any instance may have lengthened it since the trim. An expired record would be taken for an erased one, and its call would commit twice |
+| Bound the trimmed records by the head's `MaxPurgedTimestamp` | The erasure raises that too |
+| Erase every copied record that a full export omits under an erasure's floor | The copy has a new timestamp and no source, so it may be a later call, or one of another database |

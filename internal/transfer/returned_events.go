@@ -161,6 +161,9 @@ func (h eventHistory) findVisibleEvent(ctx context.Context, position string, per
 	if period.startTimestamp == 0 {
 		return visible, nil
 	}
+	if floors.GetRangeErasureTimestamp(keys) > period.startTimestamp {
+		return position, nil
+	}
 	keys.Start = position // It had no value then. A scan that starts after it would be checked like that of a consumer.
 	err = h.reader.ScanEntries(ctx, read.Scan{Keys: keys, OmitsValues: true}, read.Options{AsOf: read.NewSnapshot(period.endTimestamp - 1)}, selectEvent)
 	if errors.Is(err, failure.ErrHistoryUnavailable) {

@@ -127,9 +127,9 @@ func (s *StreamImport) findGap(prefix string, stored *streams.Summary, view *par
 	if s.MayLackGaps && exported.lastPosition != "" {
 		gap = streams.GetFirstPosition(prefix, lastTimestamp+1)
 	}
-	// An erasure here may have destroyed events that are later than the export.
-	erasedEnd := streams.GetFirstPosition(prefix, min(view.HistoryFloors.GetErasureTimestamp(end), view.MaxPurgedTimestamp)+1)
-	if exported.lastPosition != "" && erasedEnd > end && !stored.HasVersionBelow(end) {
+	// An erasure here may have destroyed events that are later than the export, or a later deletion that a consumer has passed.
+	erasedEnd := streams.GetFirstPosition(prefix, min(view.HistoryFloors.GetRangeErasureTimestamp(streams.GetKeys(prefix)), view.MaxPurgedTimestamp)+1)
+	if exported.lastPosition != "" && erasedEnd > end {
 		gap = erasedEnd
 	}
 	return gap

@@ -99,6 +99,9 @@ func (s *Step) removeVersion(version, successor *item, rewrite *tree.Rewrite) er
 		endTimestamp, s.Result.MaxPurgedTimestamp = successor.Timestamp, max(s.Result.MaxPurgedTimestamp, version.Timestamp)
 	}
 	if s.purge.Removal != head.RemovalNone {
+		if s.mayPrecedeVisibleEvent(version) {
+			s.Result.MaxPurgedTimestamp = max(s.Result.MaxPurgedTimestamp, version.Timestamp)
+		}
 		rewrite.Removed = append(rewrite.Removed, version.Entry)
 		s.raiseFloor(version.key, head.HistoryFloor{Timestamp: endTimestamp, Revision: version.Revision})
 	} else if stub := version.Entry; !stub.IsTombstone() {
@@ -106,6 +109,16 @@ func (s *Step) removeVersion(version, successor *item, rewrite *tree.Rewrite) er
 		rewrite.Replacements = append(rewrite.Replacements, stub)
 	}
 	return s.releaseValue(version)
+}
+
+// mayPrecedeVisibleEvent reports whether version ends an append while a later one of its stream may have had a value. A consumer
+// can then have passed that append, which an import that returns it must know. A standby copies the result of its primary.
+func (s *Step) mayPrecedeVisibleEvent(version *item) bool {
+	if !version.IsTombstone() || s.purge.OmitsFloor || streams.GetPosition(version.key) != version.key {
+		return false
+	}
+	laterEvents := keyrange.Range{Start: version.key, End: streams.GetKeys(streams.GetPrefix(version.key)).End}
+	return !head.IsErasureTombstone(&version.Entry) || !s.purge.Scope.ContainsRange(laterEvents)
 }
 
 func (s *Step) releaseValue(version *item) error {

@@ -165,9 +165,14 @@ func (floors HistoryFloors) GetRemovalTimestamp(key string, minRemoval Removal) 
 }
 
 // GetErasureTimestamp returns the highest floor of an erasure that may have destroyed key, joined or not.
-func (floors HistoryFloors) GetErasureTimestamp(key string) (timestamp uint64) {
+func (floors HistoryFloors) GetErasureTimestamp(key string) uint64 {
+	return floors.GetRangeErasureTimestamp(keyrange.ForKey(key))
+}
+
+// GetRangeErasureTimestamp is GetErasureTimestamp for any of keys.
+func (floors HistoryFloors) GetRangeErasureTimestamp(keys keyrange.Range) (timestamp uint64) {
 	for _, floor := range floors {
-		if floor.IsErasure() && floor.OverlapsRange(keyrange.ForKey(key)) {
+		if floor.IsErasure() && floor.OverlapsRange(keys) {
 			timestamp = max(timestamp, floor.Timestamp)
 		}
 	}
