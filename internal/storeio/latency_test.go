@@ -63,6 +63,31 @@ func TestOverloadedInstanceWithFewRequestsHasWriteEstimate(t *testing.T) {
 	})
 }
 
+// A few slow samples, as those of new connections, must refuse no commit. A full set of samples applies without an overload too.
+func TestWriteEstimateWithoutOverloadNeedsFullSamples(t *testing.T) {
+	const latency, fewCount, fullCount = 50 * time.Millisecond, policy.EstimateInterval - 1, policy.EstimateInterval
+	synctest.Test(t, func(t *testing.T) {
+		for _, test := range []struct {
+			getCount, putCount int
+			expected           time.Duration
+		}{
+			{policy.MinGuessSampleCount, 0, 0}, {fewCount, fewCount, 0}, {sampleWindow, 0, 0}, {sampleWindow, fewCount, 0}, {fewCount, fullCount, 0},
+			{fullCount, fullCount, latency},
+		} {
+			client := newOfflineClient()
+			for range test.getCount {
+				client.getLatency.addSample(latency)
+			}
+			for range test.putCount {
+				client.putLatency.addSample(latency)
+			}
+			if estimate := client.EstimateWriteTime("object", false); estimate != test.expected {
+				t.Errorf("test=%+v: estimate=%v", test, estimate)
+			}
+		}
+	})
+}
+
 func TestWriteEstimateOfMemberThatReachesOwnersStaysBelowUsualDeadlines(t *testing.T) {
 	for name, test := range map[string]struct {
 		hasPeers, isFallingBack bool

@@ -130,19 +130,22 @@ func main() {
 	for ; input.Err() == nil; time.Sleep(20 * time.Millisecond) {
 		ctx, cancel := context.WithCancelCause(context.Background())
 		r.updateState(func() { r.cancelOperations = cancel })
-		err := r.runOperations(ctx, db)
-		if errors.Is(err, ledger.ErrNewerFormat) || errors.Is(err, context.Canceled) && errors.Is(context.Cause(ctx), errUnreadableHead) {
-			r.recordFence(err)
-		} else {
-			exitOnError(err)
-		}
+		r.runOperations(ctx, db)
 		cancel(nil)
 	}
 	exitOnError(db.Close(context.Background()))
 	r.printReport()
 }
 
-func (r *recorder) recordFence(err error) {
+// checkResult exits unless err is nil or a fence. err must be that of one call: errors.Is would accept any part of joined errors.
+func (r *recorder) checkResult(ctx context.Context, err error) {
+	if !errors.Is(err, ledger.ErrNewerFormat) && (!errors.Is(err, context.Canceled) || !errors.Is(context.Cause(ctx), errUnreadableHead)) {
+		exitOnError(err)
+		return
+	}
+	if isReleased != "true" {
+		log.Fatalf("the current release is fenced: %v", err)
+	}
 	r.updateState(func() {
 		r.IsFenced = true
 		if unknown, isUnknown := errors.AsType[*ledger.UnknownOutcomeError](err); isUnknown {
@@ -152,7 +155,7 @@ func (r *recorder) recordFence(err error) {
 }
 
 // runOperations commits one transfer, for which a wait is pending, and checks the sum.
-func (r *recorder) runOperations(ctx context.Context, db *ledger.DB) error {
+func (r *recorder) runOperations(ctx context.Context, db *ledger.DB) {
 	ctx, cancel := context.WithTimeout(ctx, operationTimeout)
 	defer cancel()
 	key, waited := fmt.Sprint("transfer/", rand.Uint64()), make(chan error, 1)
@@ -174,28 +177,38 @@ func (r *recorder) runOperations(ctx context.Context, db *ledger.DB) error {
 		tx.InsertValue(key, []byte("1"))
 		return nil
 	})
-	if err != nil {
-		return err
+	if r.checkResult(ctx, err); err != nil {
+		return
 	}
 	r.updateState(func() {
 		r.CommitCount, r.MaxCommitDuration = r.CommitCount+1, max(r.MaxCommitDuration, time.Since(startedAt))
 	})
-	waitErr, readErr := <-waited, db.RunReadTransaction(ctx, checkSum)
-	for isReleased == "true" && readErr != nil && strings.Contains(readErr.Error(), "the database is overloaded") {
-		readErr = db.RunReadTransaction(ctx, checkSum)
+	r.checkResult(ctx, <-waited)
+	err = db.RunReadTransaction(ctx, checkSum)
+	for isReleased == "true" && err != nil && strings.Contains(err.Error(), "the database is overloaded") {
+		err = db.RunReadTransaction(ctx, checkSum)
 	}
-	return errors.Join(waitErr, readErr)
+	r.checkResult(ctx, err)
 }
 
 func checkSum(tx *ledger.ReadTx) error {
 	entries, err := tx.GetEntries(accounts...)
+	if err != nil {
+		return err
+	}
 	sum := 0
 	for _, entry := range entries {
-		balance, _ := strconv.Atoi(string(entry.Value)) // An absent account has 0.
+		if !entry.Exists {
+			continue
+		}
+		balance, err := strconv.Atoi(string(entry.Value))
+		if err != nil {
+			return err
+		}
 		sum += balance
 	}
 	if sum != 0 {
 		return fmt.Errorf("the accounts sum to %d, expected 0", sum)
 	}
-	return err
+	return nil
 }
