@@ -153,7 +153,7 @@ func TestIncrementPassesOnErasureOfEarlierVersions(t *testing.T) {
 
 func TestIncrementReadsOnlyChangedNodes(t *testing.T) {
 	runWithAndWithoutHistory(t, func(t *testing.T, chain *exportChain) {
-		const recordCount, maxGetCount = 20_000, 20
+		const recordCount, maxGetCount, maxStateGetCount = 20_000, 20, 7
 		var input strings.Builder
 		for index := range recordCount {
 			fmt.Fprintf(&input, `{"key":"%05d","value":"%0200d"}`+"\n", index, index)
@@ -166,8 +166,8 @@ func TestIncrementReadsOnlyChangedNodes(t *testing.T) {
 		exporter := database.OpenInstance()
 		report, requests := chain.addExport(t, exporter.DB), exporter.GetRequestCounts()
 		mustSucceed(t, getError(inherit.LoadState(t.Context(), engine.UnwrapHandle(exporter.DB).GetReader().Partitions, nil)))
-		if stateGetCount := exporter.GetRequestCounts().GetCount - requests.GetCount; report.RecordCount != 1 || requests.GetCount-stateGetCount > maxGetCount {
-			t.Fatalf("report=%+v requests=%+v, expected 1 record for at most %d GETs beside the %d of the inherited state", report, requests, maxGetCount, stateGetCount)
+		if stateGetCount := exporter.GetRequestCounts().GetCount - requests.GetCount; report.RecordCount != 1 || stateGetCount > maxStateGetCount || requests.GetCount-stateGetCount > maxGetCount {
+			t.Fatalf("report=%+v requests=%+v, expected 1 record for at most %d GETs beside %d (at most %d) of the inherited state", report, requests, maxGetCount, stateGetCount, maxStateGetCount)
 		}
 	})
 }

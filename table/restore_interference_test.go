@@ -46,7 +46,8 @@ func TestCancellationRevertsDeletionThatIsOlderThanHistoryAge(t *testing.T) {
 	})
 }
 
-func TestRestoreBesideNewIndexNamesIt(t *testing.T) {
+// restoreBesideNewIndex builds the index of addIndex during a restore. After an error, a repetition with the declaration must succeed.
+func restoreBesideNewIndex(t *testing.T, addIndex func(*table.Table[agentKey, token]) *table.Index[string, agentKey, token], checkResult func(*testing.T, error)) {
 	runWithStoreTime(t, 2, func(t *testing.T, d deployment) {
 		db := d.openDatabase()
 		notes := table.NewTable[agentKey, token]("notes", table.InGroup(Orgs))
@@ -56,17 +57,35 @@ func TestRestoreBesideNewIndexNamesIt(t *testing.T) {
 		before := putNote("old")
 		putNote("new")
 		indexed := table.NewTable[agentKey, token]("notes", table.InGroup(Orgs))
-		bySecret := table.NewIndex(indexed, "secret", func(_ agentKey, value token) string { return value.Secret })
+		bySecret := addIndex(indexed)
 		hasStarted := func() bool { _, err := admin.GetJob(t.Context(), db, "restore"); return err == nil }
 		err := d.restoreWithHook(t, before.Timestamp, hasStarted, func() {
 			requireSuccess(t, bySecret.BuildIndex(t.Context(), db, table.BuildOptions{RefuseOlderWriters: true}))
 		})
-		if !errors.Is(err, table.ErrSchemaMismatch) || !strings.Contains(err.Error(), `"secret"`) {
-			t.Fatalf("err=%v, expected ErrSchemaMismatch that names the new index as its cause", err)
+		if checkResult(t, err); err != nil {
+			requireResult(Orgs.RestoreParent(t.Context(), db, getOrg(0), before.Timestamp, table.RestoreOptions{JobID: "restore", Tables: []table.Declaration{indexed}}))(t)
 		}
-		requireResult(Orgs.RestoreParent(t.Context(), db, getOrg(0), before.Timestamp, table.RestoreOptions{JobID: "restore", Tables: []table.Declaration{indexed}}))(t)
 		if note := requireResult(indexed.LoadRecord(t.Context(), db, getTokenKey(0)))(t); note.Value.Secret != "old" {
 			t.Errorf("secret=%q, expected old", note.Value.Secret)
 		}
+		if report := requireResult(indexed.VerifyIndexes(t.Context(), db))(t); report.FaultCount > 0 || report.RecordCount != 1 {
+			t.Errorf("report=%+v, expected one record and no fault", report)
+		}
 	})
+}
+
+func TestRestoreBesideNewIndexNamesIt(t *testing.T) {
+	restoreBesideNewIndex(t, func(notes *table.Table[agentKey, token]) *table.Index[string, agentKey, token] {
+		return table.NewIndex(notes, "secret", func(_ agentKey, value token) string { return value.Secret })
+	}, func(t *testing.T, err error) {
+		if !errors.Is(err, table.ErrSchemaMismatch) || !strings.Contains(err.Error(), `index "secret"`) {
+			t.Fatalf("err=%v, expected ErrSchemaMismatch that names the new index as its cause", err)
+		}
+	})
+}
+
+func TestRestoreMaintainsNewIndexOnField(t *testing.T) {
+	restoreBesideNewIndex(t, func(notes *table.Table[agentKey, token]) *table.Index[string, agentKey, token] {
+		return table.DeclareIndex[string](notes, "secret", table.OnField("Secret"))
+	}, func(t *testing.T, err error) { requireSuccess(t, err) })
 }

@@ -184,15 +184,25 @@ func (s *copyRun) takeBackups(r workload.Random) {
 // minUnreachableTime is how long a forced promotion tries to reach its primary.
 const minUnreachableTime = 10 * time.Second
 
+// In every plannedSeedInterval-th seed, all operators run planned promotions of one standby, and the faults end before their last tries. One of them therefore succeeds.
+const plannedSeedInterval, maxPromotionTryCount = 5, 3
+
 // racePromotions runs two or three commands of operators at once. It reports whether a forced promotion may have found the primary unreachable.
 func (s *copyRun) racePromotions() (mayHaveTwoWriters bool) {
 	var operators sync.WaitGroup
+	isPlanned, tryCount := s.seed%plannedSeedInterval == 0, maxPromotionTryCount
+	if isPlanned {
+		tryCount *= 2
+	}
 	for index := range s.random.DrawInt(2, 3) {
 		r, name := s.drawRandom(), workload.DrawElement(s.random, "planned_promotion", "forced_promotion", "return_to_primary")
 		if index == 0 && r.DrawBool(0.7) {
 			name = "planned_promotion"
 		}
 		standby := workload.DrawElement(r, s.standbys...)
+		if isPlanned {
+			name, standby = "planned_promotion", s.standbys[0]
+		}
 		runCommand := func(ctx context.Context, p *process) error {
 			if name == "return_to_primary" {
 				return admin.SetReadOnly(ctx, p.db, false)
@@ -210,7 +220,10 @@ func (s *copyRun) racePromotions() (mayHaveTwoWriters bool) {
 			return err
 		}
 		operators.Go(func() {
-			for range 3 {
+			for tryIndex := range tryCount {
+				if tryIndex == maxPromotionTryCount {
+					s.stopFaults()
+				}
 				time.Sleep(time.Duration(r.Int64N(int64(8 * time.Second))))
 				if err := s.tryCall(r, name, runCommand, ledger.ErrInvalidArgument, ledger.ErrClosed); err == nil || errors.Is(err, ledger.ErrInvalidArgument) {
 					return

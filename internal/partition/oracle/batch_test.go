@@ -115,6 +115,27 @@ func TestJoinedRoundIsAboveObservedFence(t *testing.T) {
 	})
 }
 
+// Another instance has opened a round below the fence. That version is safe while no writer can declare it.
+func TestSharedRoundBelowObservedFenceKeepsWritersFenced(t *testing.T) {
+	runWithOracle(t, func(t *testing.T, o *Oracle, _ *scenario.Connection) {
+		const fenceVersion = 100
+		other := NewOracle(o.object.Client, storeio.NewNames(storeio.DatabaseID{1}))
+		own := beginRound(t, other)
+		o.ObserveVersion(fenceVersion)
+		shared := beginRound(t, o)
+		endRound(t, other, own)
+		requireBounds(t, o, Bounds{0, 1000}, shared.Version-1)
+		if _, _, isCurrent := o.GetEndedVersion(); isCurrent || !shared.IsShared() {
+			t.Errorf("isCurrent=%t round=%v, expected a shared round and fenced writers", isCurrent, shared)
+		}
+		const ceiling = uint64(2 * time.Hour / time.Microsecond) // It ends the shared round.
+		requireBounds(t, o, Bounds{1000, ceiling}, fenceVersion)
+		if next := beginRound(t, other); next.Version <= fenceVersion {
+			t.Errorf("version=%d, expected a version above %d", next.Version, fenceVersion)
+		}
+	})
+}
+
 func TestWaitForBatchCountsAsStoreRequest(t *testing.T) {
 	runWithOracle(t, func(t *testing.T, o *Oracle, _ *scenario.Connection) {
 		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
