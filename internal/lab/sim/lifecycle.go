@@ -71,6 +71,12 @@ func (s *lifecycleRun) prepareRun(consumer *feedConsumer) {
 		time.Sleep(3 * time.Second)
 		return consumer.followChanges(ctx, db, 0, time.Second)
 	})
+	// These seeds erase a write that the stopped consumer has not read, so its feed is certain to have a gap.
+	const gapSeedInterval = 5
+	if client := s.clients[0]; s.seed%gapSeedInterval == 0 {
+		client.runStep(client.writeMembers)
+		client.runStep(client.eraseParent)
+	}
 }
 
 // injectStoreClockFault makes the store's clock wrong, for the whole run or a part of it.
