@@ -16,6 +16,8 @@ const (
 	MaxSpeculationSize = 512 << 10
 	// maxTotalCopySize bounds the bytes of all copies of one PUT.
 	maxTotalCopySize = 2 * MaxSpeculationSize
+	// MinSpeculationShare is the share of its overlapping GETs below which a store-only instance has none, and sends no copy or poll either.
+	MinSpeculationShare = 1.0 / 8
 	// Polls pay while they precede the PUT's reply in MinPollWinShare of the swaps. Otherwise one swap in PollProbeInterval has them.
 	MinPollWinShare, PollProbeInterval = 0.125, 16
 )

@@ -5,6 +5,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/nuvola-fleet/ledger/internal/base/config"
 	"github.com/nuvola-fleet/ledger/internal/base/instance"
 	"github.com/nuvola-fleet/ledger/internal/overload"
 	"github.com/nuvola-fleet/ledger/internal/policy"
@@ -83,6 +84,32 @@ func TestWriteEstimateWithoutOverloadNeedsFullSamples(t *testing.T) {
 			}
 			if estimate := client.EstimateWriteTime("object", false); estimate != test.expected {
 				t.Errorf("test=%+v: estimate=%v", test, estimate)
+			}
+		}
+	})
+}
+
+func TestStoreOnlySwapHasNoPollOrCopyWhileOverlapIsReduced(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		client := newOfflineClient()
+		client.Settings = config.NewConfig()
+		for index, step := range []struct {
+			latency, duration time.Duration
+			isReduced         bool
+		}{
+			{50 * time.Millisecond, time.Second, false},
+			{100 * time.Millisecond, time.Second, false},
+			{500 * time.Millisecond, time.Second, true},
+			{500 * time.Millisecond, 8 * time.Second, false}, // The store is slow.
+			{time.Second, time.Second, true},
+			{50 * time.Millisecond, time.Second, false},
+		} {
+			for startedAt := time.Now(); time.Since(startedAt) < step.duration; time.Sleep(50 * time.Millisecond) {
+				client.getLatency.addSample(step.latency)
+			}
+			plan, _ := client.planSwap(&Swap{Name: "head", PollsObject: true, DuplicatesPut: true})
+			if (plan.PollCount == 0) != step.isReduced || (plan.CopyCount == 1) != step.isReduced {
+				t.Errorf("index=%d step=%+v: plan=%+v", index, step, plan)
 			}
 		}
 	})

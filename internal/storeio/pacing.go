@@ -23,7 +23,9 @@ func (c *Client) RecordFailedCommit() { c.getLatency.trend.RecordFailure() }
 
 // maySpeculate reports whether a request for name that only saves time is worth its load.
 func (c *Client) maySpeculate(name string) bool {
-	return !c.Overload.IsOverloaded() && !c.IsCongested(name)
+	// The polls and copies of racing writers keep a queue full that is too steady to count as an overload. See journal/bug-queue-outlasts-reduction.md.
+	isReduced := c.Settings.Peers == nil && c.GetSpareShare() < policy.MinSpeculationShare
+	return !isReduced && !c.Overload.IsOverloaded() && !c.IsCongested(name)
 }
 
 // EstimateWriteTime returns the time below which the outcome of a write to name is unlikely to be known.
