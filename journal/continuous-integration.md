@@ -87,6 +87,20 @@ The rollout test still skips in a checkout without the previous release's commit
 
 The timeouts of `.ci/run` are in real time. With a load average of 100 to 260 on 32 cores, a run took 52 minutes, and its three test steps exceeded them.
 
+## Required paths of the simulations
+
+A batch of 10 seeds must reach each of its paths twice. Each batch ran four to six times with the counters of every seed. Two paths depended on a few seeds and on the order of goroutines.
+The chances are estimates from those few runs, with independent seeds.
+
+| Path | Totals | Chance of a miss | Now |
+| --- | --- | --- | --- |
+| `copy/planned_promotion` | 8 to 15 | About 1 in 100,000 | In every fifth seed, all operators run planned promotions, and the faults end before their last tries. 30 of 30 such seeds reached it |
+| `tenant/feed_gap` | 8 to 290, mostly from one seed | About 1 in 1,000 | Every fifth seed erases a write that the stopped consumer has not read. 28 of 28 runs reached it |
+| `tenant/export_beside_erasure` | 8 to 16 | About 1 in 100,000 | Unchanged |
+| `deletion/complete_expiry` | 6 in every run | The seed alone decides it | Unchanged |
+
+The lowest total of every other path was at least three times its minimum. All 664 mutations then failed their tests in five of five runs.
+
 ## A fault in the order of timestamps
 
 `TestMembersKeepOrderWhileTheirMedianChanges` failed in about 1 of 180 subtests: a commit sorted up to 16 ms before an acknowledged one. A script that only removes members, at random instants, failed in each of 12 processes within 40 s.
