@@ -47,6 +47,7 @@ The same eight instances, with 2 s at twelve times the load:
 | A ping waits while any other member reports a lag above 20 ms | 17 of 24 | 38 | 258 | No gain |
 
 A burst of calls now counts as a surge for 120 ms longer (computed). At the full load's 143 calls per second, the threshold falls only from 2.44 to 2.28 times the usual rate.
+With 30 instances at that rate, three runs each had a `publish` p99 of 372 to 454 ms before and 341 to 429 ms after. While a tenth of them paused, it was 400 to 548 and 540 to 603 ms.
 
 **Why it is open.** A caller with fewer calls notices a surge later. With the same load on 16 instances, each of 20 runs marked running members. A caller whose own load does not rise notices nothing.
 

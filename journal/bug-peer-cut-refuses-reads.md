@@ -28,7 +28,7 @@ The owners have no CPU time for that, so it would only help a small fleet. It is
 ## Failed attempt: reads wait for the budget
 
 A refused read is repeated as a new one, which only a later GET can answer. A read that waits instead shares the next GET of its head with all that have arrived meanwhile, at the same bytes of heads.
-The commit "Try a wait for the download budget in a cut of a small fleet" has the second variant.
+Commit `96b848a1` has the second variant.
 
 - **A:** in a fleet of up to 64, a read waits up to 1 s, unless its instance is overloaded.
 - **B:** it also needs a calm store, and a budget that covers the downloads so far within that second.

@@ -95,10 +95,11 @@ func (c *call) planTurn(ctx context.Context, a *attempt, retry *retryError) bool
 		isLate := retry.cause == telemetry.RetryAborted && q.lossCount > 0
 		isRace := isLate || c.hasLostRace(ctx, cmp.Or(retry.staleKey, key))
 		// A lock stops the writers that do not race. It would also end the shared PUTs of this instance's other closures.
-		if !isRace && (c.hasBusyOwner(ctx, key) || q.lossCount > 0 && !c.partitions.Turns.HasLocalRivals(key)) {
+		if !isRace && q.lossCount > 0 && !c.partitions.Turns.HasLocalRivals(key) {
 			return false
 		}
 		isFairLoss = a.turn.hasPrediction() || isRace && q.lastRun.runDuration < policy.MaxRaceDuration && !c.hasVaryingPrewrites && a.statusView != nil && (isLate || a.statusView.Keys.ContainsKey(retry.staleKey))
+		isFairLoss = isFairLoss && (isRace || !c.hasLostToOwner(ctx, key))
 		a.recordLostRace(ctx)
 	}
 	if q.lossCount++; !isFairLoss {
@@ -121,10 +122,11 @@ func (c *call) hasLostRace(ctx context.Context, key string) bool {
 	return c.queue.isRewritten(key) && winner.Flags&head.FlagReadModifyWrite != 0 && c.partitions.Turns.CanWinRace(view)
 }
 
-// hasBusyOwner reports whether this instance writes the head of key through the mailbox of its owner. Only a lock stops that owner's turns.
-func (c *call) hasBusyOwner(ctx context.Context, key string) bool {
+// hasLostToOwner follows hasLostRace. It reports whether the call goes through the mailbox of the owner of key, and the winner had no ticket.
+// That was probably a caller of the owner, and only a lock stops those.
+func (c *call) hasLostToOwner(ctx context.Context, key string) bool {
 	view := c.partitions.FindCachedHead(ctx, key)
-	return view != nil && !c.partitions.Turns.CanWinRace(view)
+	return view != nil && !c.partitions.Turns.CanWinRace(view) && c.queue.race.winnerQueueTime == 0
 }
 
 // previewWinner is Planner.PreviewVersion for the newest version in the rewritten range of key, if it has one.

@@ -94,29 +94,43 @@ func TestClosureThatLosesToAddsTakesLocksOnlyWithoutLocalRivals(t *testing.T) {
 	}
 }
 
-// The closures of the store-only instance wait for each other, and none can win a race against the turns of the owner.
-func TestStoreOnlyClosuresCommitBesideTurnsOfOwner(t *testing.T) {
-	const callCount = 24
-	runScenario(t, nil, func(c *cluster) {
-		f, writer := c.openFleet(2), c.openInstance()
-		stopLoops := c.startClosedLoops(f.members, 2, func(tx *ledger.Tx) error {
-			defer time.Sleep(5 * time.Millisecond)
-			return rewriteCounters("a")(tx)
-		})
-		time.Sleep(2 * time.Second)
-		var calls sync.WaitGroup
-		startedAt := time.Now()
-		for index := range callCount {
-			calls.Go(func() {
-				if _, err := writer.RunTransaction(c.t.Context(), rewriteCounters("a")); err != nil {
-					c.t.Errorf("call %d: %v", index, err)
+func TestStoreOnlyClosuresCommitBesideBusyOwner(t *testing.T) {
+	for name, test := range map[string]struct {
+		peerKey                  string
+		instanceCount, callCount int
+	}{
+		// The closures wait for each other, and none can win a race against the turns of the owner. They need locks.
+		"same key": {"a", 1, 24},
+		// They lose only to each other. With locks, a third of them would time out.
+		"other key": {"a/other", 3, 300},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runScenario(t, nil, func(c *cluster) {
+				f, writers := c.openFleet(2), c.openInstances(test.instanceCount)
+				stopLoops := c.startClosedLoops(f.members, 2, func(tx *ledger.Tx) error {
+					defer time.Sleep(5 * time.Millisecond)
+					return rewriteCounters(test.peerKey)(tx)
+				})
+				time.Sleep(2 * time.Second)
+				var calls sync.WaitGroup
+				startedAt := time.Now()
+				for index := range test.callCount {
+					calls.Go(func() {
+						if _, err := writers[index%len(writers)].RunTransaction(c.t.Context(), rewriteCounters("a")); err != nil {
+							c.t.Errorf("call %d: %v", index, err)
+						}
+					})
 				}
-			})
-		}
-		calls.Wait()
-		duration := time.Since(startedAt)
-		commitCount, maxLatency := stopLoops()
-		c.t.Logf("duration=%v maxLatency=%v", duration, maxLatency)
-		c.requireCounter("a", commitCount+callCount, 0)
-	}, withCombining, withFixedLayout)
+				calls.Wait()
+				duration := time.Since(startedAt)
+				commitCount, maxLatency := stopLoops()
+				c.t.Logf("duration=%v maxLatency=%v", duration, maxLatency)
+				expectedCounts := map[string]int{test.peerKey: commitCount}
+				expectedCounts["a"] += test.callCount
+				for key, expectedCount := range expectedCounts {
+					c.requireCounter(key, expectedCount, 0)
+				}
+			}, withCombining, withFixedLayout)
+		})
+	}
 }
