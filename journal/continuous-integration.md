@@ -99,7 +99,7 @@ The chances are estimates from those few runs, with independent seeds.
 | `tenant/export_beside_erasure` | 8 to 16 | About 1 in 100,000 | Unchanged |
 | `deletion/complete_expiry` | 6 in every run | The seed alone decides it | Unchanged |
 
-The lowest total of every other path was at least three times its minimum. All 664 mutations then failed their tests in five of five runs.
+The lowest total of every other path was at least 2.8 times its minimum. All 664 mutations then failed their tests in five of five runs.
 
 ## A fault in the order of timestamps
 

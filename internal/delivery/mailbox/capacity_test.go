@@ -171,6 +171,15 @@ func TestThreeBusyMailboxesShareOneStorageNode(t *testing.T) {
 	requireTimelyCalls(t, mailboxLoad{owner: delayedOwner{}, isGrouped: true, callsPerSecond: meanCallRate, duration: 5 * time.Second, capacity: makeLink(25e6, "node")})
 }
 
+// Mailboxes have no groups until the upgrade is finalized.
+func TestThreeUngroupedMailboxesShareOneStorageNode(t *testing.T) {
+	bug := knownbug.ExpectFailure(t, "peer-cut-collapses")
+	result := mailboxLoad{owner: delayedOwner{}, callsPerSecond: meanCallRate, duration: 5 * time.Second, capacity: makeLink(25e6, "")}.runLoad(t)
+	if result.getP99() > maxP99 || result.refusedCount > 0 {
+		bug.Errorf("p99=%v and refusedCount=%d, expected at most %v and 0", result.getP99(), result.refusedCount, maxP99)
+	}
+}
+
 func TestBusiestMailboxLosesFewRaces(t *testing.T) {
 	result := requireTimelyCalls(t, mailboxLoad{owner: delayedOwner{}, isGrouped: true, callsPerSecond: maxCallRate, duration: 3 * time.Second})
 	if limit := uint64(result.totalCount) * 7 / 4; result.putCount > limit {
