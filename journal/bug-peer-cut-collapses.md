@@ -73,3 +73,5 @@ The model also failed 13 to 20% of the publishes for 2 s, 8 s after the cut. Its
 | With `-org-partitions=2 -set=MergeDelay=0s` | 100% | 0.00% | 1 |
 
 That `TargetDemand` keeps its one org head from splitting at 600 commits per second. The failures at connected members came 1 to 4 s after two of the moves, so this is [the head that keeps moving](bug-overloaded-head-keeps-moving.md).
+
+**Before finalization.** A mailbox has no groups until format 4. On a third of a storage node it then answers about a third of its calls. `TestThreeUngroupedMailboxesShareOneStorageNode` is the expected failure.
