@@ -14,3 +14,4 @@
 
 The repetition of a completed erasure is still refused there, because a job's record has only digests. `TestErasedLogIsFoundAfterManyErasures` is expected to fail.
 Reporting the job's result for any unknown name was rejected: a reused job ID beside a typing error would confirm an erasure that never ran.
+Comparing the digests needs the key types of the log, which the erasure has destroyed, and the command's arguments do not tell a number from a string.

@@ -9,3 +9,5 @@
 **Not fixed.** Storing them again would let them outlast an erasure, which is worse. Version 0.5 answers with the stored bytes, so those either have the two fields or the answer lacks them. The changelog has an upgrade step.
 
 **Test.** `TestReplayByVersion05HasEmail` reads the record as that version does, and is expected to fail.
+
+**Also rejected.** Storing both fields until finalization. Every record of that time would keep them after a member's erasure, for good, whereas the omission ends with the deployment.

@@ -15,3 +15,6 @@ and no reload gave it one. A damaged head had the same effect.
 
 **Versions 0.4 and 0.5 keep the bug.** They commit nothing, but a call can end by its deadline. In the rollout test, their processes now cancel the call when they log the format of a head,
 and count as fenced. The test still requires that they commit nothing afterwards, and resolves each unknown outcome.
+
+The new code cannot prevent that. The sender reads nothing but the head while it waits, and the fence is that it cannot decode the head. Finalization could first end all posting, but a paused sender posts whenever it resumes.
+`TestPostedCallOfVersion05GetsErrNewerFormat` runs that release in virtual time, and is expected to fail: in 200 of 200 runs the call ended after 30 s with an unknown outcome. This version's call ends after 0.3 s.
