@@ -34,6 +34,15 @@ type Cache struct {
 	checkpoint atomicmax.Uint64
 	// legacyTimestamp is Catalog.LegacyTimestamp, once that is final.
 	legacyTimestamp atomic.Pointer[uint64]
+	// lastLoad is set once Newest has what was stored at that time.
+	lastLoad atomic.Pointer[loadStart]
+}
+
+// loadStart is the state of the instance before a load of the catalog.
+type loadStart struct {
+	time       time.Time
+	sequence   uint64
+	hasFormat4 bool
 }
 
 func GetCatalogCache(e *engine.Engine) *Cache {
@@ -61,6 +70,7 @@ func CacheCatalog(e *engine.Engine, c *Catalog) *Catalog {
 // LoadCatalog returns a catalog that was current during the call.
 func LoadCatalog(ctx context.Context, e *engine.Engine) (*Catalog, error) {
 	reader := e.GetReader()
+	start := &loadStart{time.Now(), reader.Partitions.GetSequence(), reader.Partitions.Directory.Format.HasFormat(codec.Format4)}
 	session := NewCurrentSession(e)
 	state, err := reader.SelectCheckpoint(ctx, read.Options{})
 	if err != nil {
@@ -81,7 +91,32 @@ func LoadCatalog(ctx context.Context, e *engine.Engine) (*Catalog, error) {
 	if c = CacheCatalog(e, c); state.AsOf != nil {
 		GetCatalogCache(e).checkpoint.RaiseValue(state.AsOf.Timestamp)
 	}
+	GetCatalogCache(e).lastLoad.Store(start)
 	return c, nil
+}
+
+// FindCatalogLoadedSince returns the cached catalog if a load has confirmed it with GETs from sequence on, or else nil.
+func FindCatalogLoadedSince(e *engine.Engine, sequence uint64) *Catalog {
+	cache := GetCatalogCache(e)
+	if last := cache.lastLoad.Load(); last != nil && last.sequence >= sequence {
+		return cache.Newest.Load()
+	}
+	return nil
+}
+
+// LoadCatalogWithLease is LoadCatalog for a read with options. It accepts a read lease if that read does.
+func LoadCatalogWithLease(ctx context.Context, e *engine.Engine, options read.Options) (c *Catalog, err error) {
+	if !options.AcceptsLease || options.AsOf != nil || e.GetReader().Settings.ReadLeaseDuration == 0 || e.GetResolver().Partitions.Directory.Standby != nil {
+		return LoadCatalog(ctx, e)
+	}
+	err = e.GetReader().RunTransaction(ctx, read.Options{AcceptsLease: true}, func(session *read.Session) (err error) {
+		c, err = ReadCatalog(ctx, session)
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	return CacheCatalog(e, c), nil
 }
 
 // loadCatalogForRead returns a catalog that was current during the call, and is not older than asOf, which may be nil.

@@ -41,7 +41,13 @@ func RequireKeyType(ctx context.Context, e *engine.Engine, d *TableDeclaration, 
 	if cached := GetCatalogCache(e).Newest.Load(); options.MaxStaleness > 0 && cached != nil && cached.CheckKeyType(d) == nil {
 		return nil
 	}
-	c, err := loadCatalogForRead(ctx, e, options.AsOf)
+	var c *Catalog
+	var err error
+	if options.AsOf == nil {
+		c, err = LoadCatalogWithLease(ctx, e, options)
+	} else {
+		c, err = loadCatalogForRead(ctx, e, options.AsOf)
+	}
 	if err != nil {
 		return err
 	}

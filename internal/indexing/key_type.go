@@ -15,12 +15,18 @@ func DeclareKeyType(run *engine.Run, d *catalog.TableDeclaration) bool {
 }
 
 // RequireKeyType is catalog.RequireKeyType with at most one load of the catalog in a run.
-func (s *RunState) RequireKeyType(d *catalog.TableDeclaration) error {
+func (s *RunState) RequireKeyType(d *catalog.TableDeclaration) (err error) {
 	if s.Options.MaxStaleness > 0 {
 		return catalog.RequireKeyType(s.Context, s.Engine, d, s.Options)
 	}
-	if _, err := s.LoadStoredTable(d); err != nil {
-		return s.recordFailure(err)
+	// Any catalog that was current during the call is a proof. A load in each run would make each turn on a hot record take a round trip.
+	if c := catalog.FindCatalogLoadedSince(s.Engine, s.StartSequence); s.Transaction != nil && c != nil && c.CheckKeyType(d) == nil {
+		return nil
+	}
+	if s.currentCatalog == nil {
+		if s.currentCatalog, err = catalog.LoadCatalogWithLease(s.Context, s.Engine, s.Options); err != nil {
+			return s.recordFailure(err)
+		}
 	}
 	return s.currentCatalog.CheckKeyType(d)
 }

@@ -29,6 +29,9 @@ func (s *RunState) LoadStoredTable(d *catalog.TableDeclaration) (_ *catalog.Stor
 func (s *RunState) recordNotations() error {
 	var notations catalog.Notations
 	for _, table := range s.tables {
+		if err := catalog.ReloadIfNotationMayBeLost(s.Context, s.Engine, table.TableDeclaration); err != nil {
+			return err
+		}
 		var maxVersion uint64
 		for _, change := range s.changes {
 			if _, version := recordvalue.CutVersion(change.final.Value); change.bound == table {
