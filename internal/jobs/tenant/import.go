@@ -64,7 +64,7 @@ func ImportParent(ctx context.Context, r *recordremoval.RecordRange, input io.Re
 	}
 	request := jobs.Request{ID: settings.JobID, Kind: jobs.KindImportParent, InputDigest: string(digest.Sum(nil))}
 	parameters := jobParameters{Excluded: slices.Sorted(slices.Values(header.Excluded)), Overwrites: settings.Overwrites}
-	return runJob(ctx, r, request, parameters, func(ctx context.Context, timestamp uint64) (changePlan, error) {
+	newPlan := func(ctx context.Context, timestamp uint64) (changePlan, error) {
 		snapshot, err := openParentSnapshot(ctx, r, timestamp)
 		if err != nil {
 			return changePlan{}, err
@@ -72,7 +72,8 @@ func ImportParent(ctx context.Context, r *recordremoval.RecordRange, input io.Re
 		j := &parentImport{ParentWriter: NewParentWriter(snapshot, settings.Tables), input: io.NewSectionReader(file, 0, size), overwrites: settings.Overwrites}
 		_, err = j.CheckChanges(ctx, j.visitChanges)
 		return changePlan{j.ParentWriter, encodeReport(j.commitImport)}, err
-	})
+	}
+	return runJob(ctx, r, request, parameters, newPlan, newPlan)
 }
 
 // ReadHeader returns the header of the export in input.

@@ -86,7 +86,8 @@ func encodeReport(commit func(context.Context) (tabletype.ChangeReport, error)) 
 type planner func(ctx context.Context, timestamp uint64) (changePlan, error)
 
 // runJob starts the job of request or resumes it. It sets request.Scope and request.Parameters.
-func runJob(ctx context.Context, r *recordremoval.RecordRange, request jobs.Request, parameters jobParameters, newPlan planner) (report tabletype.ChangeReport, err error) {
+// checkCall is the planner before the start, and newPlan that of the stored job.
+func runJob(ctx context.Context, r *recordremoval.RecordRange, request jobs.Request, parameters jobParameters, checkCall, newPlan planner) (report tabletype.ChangeReport, err error) {
 	p := r.Parent
 	parameters.GroupName, parameters.Key, parameters.Prefix, parameters.Types = p.GroupName, []byte(p.Key), []byte(p.Prefix), p.Types
 	if request.Parameters, err = json.Marshal(parameters); err != nil {
@@ -99,7 +100,7 @@ func runJob(ctx context.Context, r *recordremoval.RecordRange, request jobs.Requ
 	request.Scope, request.Description = p.SelectKeys(parameters.Excluded, nil, true), fmt.Sprint(p.GroupName, " ", catalog.DescribeKey(p.Key))
 	request.PrepareStart = func(ctx context.Context) (_ func(*jobs.Batch) error, err error) {
 		checked.Close(ctx)
-		checked, checkTimestamp, err = planFromPresent(ctx, r, newPlan)
+		checked, checkTimestamp, err = planFromPresent(ctx, r, checkCall)
 		if isChecked = err == nil; errors.Is(err, ledger.ErrKeyExists) {
 			err = fmt.Errorf("%w; nothing was changed", err)
 		}

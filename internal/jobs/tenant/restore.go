@@ -39,18 +39,18 @@ type parentRestore struct {
 // RestoreParent runs the job that gives r its state at timestamp.
 func RestoreParent(ctx context.Context, db *ledger.DB, r *recordremoval.RecordRange, timestamp uint64, settings RestoreSettings) (report tabletype.ChangeReport, err error) {
 	parameters := jobParameters{Timestamp: timestamp, Excluded: slices.Sorted(slices.Values(settings.Exclude))}
-	newPlan := func(ctx context.Context, currentTimestamp uint64) (plan changePlan, err error) {
+	checkCall := func(ctx context.Context, currentTimestamp uint64) (plan changePlan, err error) {
 		plan, report, err = planRestore(ctx, db, r, parameters, settings.Tables, currentTimestamp)
 		return plan, err
 	}
 	if !settings.DryRun {
-		return runJob(ctx, r, jobs.Request{ID: settings.JobID, Kind: jobs.KindRestoreParent, SourceTimestamp: timestamp}, parameters, newPlan)
+		return runJob(ctx, r, jobs.Request{ID: settings.JobID, Kind: jobs.KindRestoreParent, SourceTimestamp: timestamp}, parameters, checkCall, newRestorePlanner(r, parameters, settings.Tables))
 	}
 	currentTimestamp, err := getCurrentTimestamp(ctx, r)
 	if err != nil {
 		return report, err
 	}
-	plan, err := newPlan(ctx, currentTimestamp)
+	plan, err := checkCall(ctx, currentTimestamp)
 	plan.Close(ctx)
 	return report, err
 }
@@ -61,13 +61,18 @@ func resumeRestore(ctx context.Context, job *jobs.Job) (json.RawMessage, error) 
 	if err != nil {
 		return nil, err
 	}
-	return commitPlan(ctx, job, func(ctx context.Context, cutoff uint64) (changePlan, error) {
-		plan, _, err := planRestore(ctx, nil, r, parameters, getTables(ctx), cutoff)
-		return plan, err
-	})
+	return commitPlan(ctx, job, newRestorePlanner(r, parameters, getTables(ctx)))
 }
 
-// planRestore is a planner that also counts the changes. It passes db to selectCollections.
+// newRestorePlanner returns the planner of a stored job.
+func newRestorePlanner(r *recordremoval.RecordRange, parameters jobParameters, tables []*catalog.TableDeclaration) planner {
+	return func(ctx context.Context, cutoff uint64) (changePlan, error) {
+		plan, _, err := planRestore(ctx, nil, r, parameters, tables, cutoff)
+		return plan, err
+	}
+}
+
+// planRestore is a planner that also counts the changes. db is nil if the job is stored, so its call has passed the checks for a mistake in parameters.
 func planRestore(ctx context.Context, db *ledger.DB, r *recordremoval.RecordRange, parameters jobParameters, tables []*catalog.TableDeclaration, currentTimestamp uint64) (plan changePlan, report tabletype.ChangeReport, err error) {
 	snapshot, err := openParentSnapshot(ctx, r, parameters.Timestamp)
 	if err != nil {
@@ -82,7 +87,8 @@ func planRestore(ctx context.Context, db *ledger.DB, r *recordremoval.RecordRang
 	if err := j.protection.CheckEarlierTrims(ctx, j.selected); err != nil {
 		return plan, report, err
 	}
-	if err := j.requireValue(ctx, j.selected, "restore"); err != nil {
+	// A drop may have removed the last value of the snapshot since the check of the call.
+	if err := j.requireValue(ctx, j.selected, "restore"); err != nil && (db != nil || !errors.Is(err, ledger.ErrNotFound)) {
 		return plan, report, err
 	}
 	report, err = j.CheckChanges(ctx, j.visitChanges)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"regexp"
 	"strings"
+	"sync"
 	"testing"
 
 	"github.com/nuvola-fleet/ledger"
@@ -188,4 +189,30 @@ func TestImportKeepsDeletionInTableThatItHasYetToCreate(t *testing.T) {
 		f.requireError(call(f.db, "import"), table.ErrParentChanged)
 		f.requireNames(map[string]int{})
 	})
+}
+
+// At the timestamp, only one table has a record. Its drop ends between the check of the restore and the start of the job.
+func TestRestoreFinishesAfterDropOfItsOnlyTable(t *testing.T) {
+	for _, isInterrupted := range []bool{false, true} {
+		runInDatabase(t, func(f *fixture) {
+			notes := table.NewTable[memberKey, string]("notes", table.InGroup(orgs))
+			call := f.newRestore(f.commitWrites(func(tx *ledger.Tx) { notes.PutRecord(tx, memberKey{"acme", 0}, "note") }).Timestamp)
+			f.putMembers(0, 2, "later")
+			dropNotes := sync.OnceFunc(func() { f.requireError(notes.DropTable(f.t.Context(), f.db, ledger.WithJobID("drop")), nil) })
+			err := call(f.openInstance(func(context.Context) error {
+				if dropNotes(); isInterrupted && getError(admin.GetJob(f.t.Context(), f.db, "restore")) == nil {
+					return errCrash
+				}
+				return nil
+			}), "restore")
+			if isInterrupted {
+				f.requireError(err, errCrash)
+				err = getError(admin.ResumeJob(f.t.Context(), f.db, "restore"))
+			}
+			f.requireError(err, nil)
+			f.requireState("restore", admin.JobCompleted)
+			f.requireNames(map[string]int{})
+			f.requireError(call(f.db, "later"), ledger.ErrNotFound)
+		})
+	}
 }
