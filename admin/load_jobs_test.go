@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/nuvola-fleet/ledger"
 	"github.com/nuvola-fleet/ledger/admin"
@@ -65,6 +66,47 @@ func TestPausedLoadCreatesNoDatabaseAfterCancellation(t *testing.T) {
 			}
 			if canceledCount < 3 {
 				t.Errorf("%s: canceledCount=%d, expected at least 3", kind, canceledCount)
+			}
+		})
+	}
+}
+
+// A process pauses before each of its PUTs in turn. Another job then creates the database, and a sweep empties the objects of the first.
+func TestPausedLoadReportsDatabaseOfAnotherJob(t *testing.T) {
+	for kind, expected := range map[string]error{"load": ledger.ErrRetryable, "restore": ledger.ErrKeyExists} {
+		synctest.Test(t, func(t *testing.T) {
+			ctx, source, backup := t.Context(), openDatabase(t, memstore.NewStore()), memstore.NewStore()
+			mustPutValue(t, source, "key", []byte("value"))
+			backUpDatabase(t, source, backup, false)
+			export := exportDatabase(t, source, admin.ExportOptions{})
+			runJob := func(store objectstore.Store, id string) error {
+				if kind == "load" {
+					return importFiles(ctx, store, admin.ImportOptions{JobID: id}, export)
+				}
+				return getError(admin.RestoreDatabase(ctx, store, backup, admin.RestoreOptions{JobID: id}))
+			}
+			for pausedIndex, hasReachedDescriptor := int64(1), false; !hasReachedDescriptor; pausedIndex++ {
+				store, resumed, result := memstore.NewStore(), make(chan struct{}), make(chan error)
+				var putCount atomic.Int64
+				var isAtDescriptor atomic.Bool
+				go func() {
+					result <- runJob(&interceptedStore{Store: store, beforePut: func(name string, _ []byte) error {
+						if putCount.Add(1) >= pausedIndex || name == "descriptor" {
+							isAtDescriptor.CompareAndSwap(false, name == "descriptor")
+							<-resumed
+						}
+						return nil
+					}}, "loser")
+				}()
+				time.Sleep(10 * time.Second) // It exceeds the wait for the clocks of the source.
+				hasReachedDescriptor = isAtDescriptor.Load()
+				mustSucceed(t, runJob(store, "winner"))
+				db := openDatabase(t, store)
+				mustSucceed(t, db.EraseKey(ctx, "key", ledger.WithJobID("erasure")))
+				close(resumed)
+				if err := <-result; !errors.Is(err, expected) || errors.Is(err, ledger.ErrCorrupt) {
+					t.Errorf("%s, pausedIndex=%d: err=%v, expected %v", kind, pausedIndex, err, expected)
+				}
 			}
 		})
 	}

@@ -157,10 +157,16 @@ func (r Request) RunJob(ctx context.Context, client *storeio.Client, run Runner)
 		return nil, errors.Join(job.newCanceledError(), own.ReclaimObjects(ctx))
 	case job.Record.DatabaseID != own.Record.DatabaseID:
 		return nil, errors.Join(fmt.Errorf("%w: a concurrent call has restarted job %q", failure.ErrRetryable, r.ID), own.ReclaimObjects(ctx))
-	case err != nil:
-		return nil, err
+	case err == nil:
+		err = job.FinishLoad(ctx, starts)
 	}
-	return job.Result, job.FinishLoad(ctx, starts)
+	if err == nil {
+		return job.Result, nil
+	}
+	if current, loadErr := GetJob(ctx, client, r.ID); loadErr == nil && current.State == jobs.StateSuperseded {
+		return nil, errLocationInUse // The sweeps of the other database empty the objects of this job.
+	}
+	return nil, err
 }
 
 func (j *Job) runUntilCanceled(ctx context.Context, run Runner) ([]string, json.RawMessage, error) {
