@@ -16,6 +16,7 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/lab/scenario"
 	"github.com/nuvola-fleet/ledger/objectstore"
 	"github.com/nuvola-fleet/ledger/objectstore/memstore"
+	"github.com/nuvola-fleet/ledger/table"
 )
 
 func createInFormat3(settings *config.Config) { settings.CreationFormatVersion = codec.Format3 }
@@ -84,6 +85,39 @@ func TestInstancesFromBeforeFinalizationSignAndVerifyPageCursors(t *testing.T) {
 		mustSucceed(t, admin.FinalizeUpgrade(t.Context(), operator))
 		requirePage(t, verifier, requirePage(t, issuer, "", "a"), "b")
 		requireRefusedPage(t, refuser, earlier, ledger.ErrHistoryUnavailable)
+	})
+}
+
+// Listings across parents have the same key range in all collections of a group.
+func TestSignedPageCursorIsBoundToItsTable(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx, db, group := t.Context(), openDatabase(t, memstore.NewStore(), createInFormat3), table.NewGroup[string]("teams")
+		names, notes := table.NewTable[string, string]("names", table.InGroup(group)), table.NewTable[string, string]("notes", table.InGroup(group))
+		mustSucceed(t, getError(db.RunTransaction(ctx, func(tx *ledger.Tx) error {
+			for _, key := range []string{"a", "b", "c"} {
+				names.PutRecord(tx, key, "name")
+				notes.PutRecord(tx, key, "note")
+			}
+			return nil
+		})))
+		requireRecord := func(listed *table.Table[string, string], cursor, expectedKey string) string {
+			t.Helper()
+			page, err := listed.ListPage(ctx, db, table.Query{Limit: 1}, cursor)
+			if err != nil || len(page.Records) != 1 || page.Records[0].Key != expectedKey {
+				t.Fatalf("page=%+v err=%v, expected the key %q", page, err, expectedKey)
+			}
+			return page.Cursor
+		}
+		unsigned := requireRecord(notes, "", "a")
+		if sibling := requireRecord(names, "", "a"); unsigned[:16] != sibling[:16] {
+			t.Errorf("cursors %s and %s have different digests, expected that of version 0.5, which omits the table", unsigned, sibling)
+		}
+		requireRecord(notes, unsigned, "b")
+		mustSucceed(t, admin.FinalizeUpgrade(ctx, db))
+		requireError(t, "unsigned cursor", getError(notes.ListPage(ctx, db, table.Query{Limit: 1}, unsigned)), ledger.ErrHistoryUnavailable)
+		signed := requireRecord(notes, "", "a")
+		requireRecord(notes, requireRecord(notes, signed, "b"), "c")
+		requireError(t, "cursor of another table", getError(names.ListPage(ctx, db, table.Query{Limit: 1}, signed)), ledger.ErrInvalidArgument)
 	})
 }
 

@@ -94,7 +94,7 @@ func (q Query) getScan(l catalog.Layout, codec queryCodec) (read.Scan, error) {
 		}
 		keys = keys.GetRemainder(lastKey, q.Reverse)
 	}
-	return read.Scan{Keys: keys, Reverse: q.Reverse, Limit: q.Limit, AcknowledgesGaps: true, AcknowledgedGapTimestamp: q.After.getGapTimestamp()}, read.CheckLimit(q.Limit)
+	return read.Scan{Keys: keys, Reverse: q.Reverse, Limit: q.Limit, CollectionInfix: l.Infix, AcknowledgesGaps: true, AcknowledgedGapTimestamp: q.After.getGapTimestamp()}, read.CheckLimit(q.Limit)
 }
 
 // parsePosition reverses getPosition.

@@ -28,12 +28,12 @@ func (r Reader) ListPage(ctx context.Context, scan Scan, cursor string, options 
 		return Page{}, err
 	}
 	scan.Limit = cmp.Or(scan.Limit, DefaultPageSize)
-	digest, pageSize := r.getScanDigest(scan), scan.Limit
+	wholeScan, pageSize := scan, scan.Limit
 	scan.Limit++ // One more entry tells whether there is another page.
 	var previous pageCursor
 	if cursor != "" {
 		var err error
-		if previous, err = r.openCursor(ctx, cursor, digest); err != nil {
+		if previous, err = r.openCursor(ctx, cursor, wholeScan); err != nil {
 			return Page{}, err
 		}
 		options.AsOf, scan.Keys, scan.firstPageStart = previous.snapshot, scan.Keys.GetRemainder(previous.lastKey, scan.Reverse), scan.Keys.Start
@@ -63,7 +63,7 @@ func (r Reader) ListPage(ctx context.Context, scan Scan, cursor string, options 
 	if len(entries) <= pageSize {
 		return Page{Entries: entries, Snapshot: s.snapshot}, nil
 	}
-	return Page{entries[:pageSize], encodeCursor(key.Page, s.snapshot, entries[pageSize-1].Key, digest), s.snapshot}, nil
+	return Page{entries[:pageSize], encodeCursor(key.Page, s.snapshot, entries[pageSize-1].Key, r.getScanDigest(wholeScan, key.IsPresent())), s.snapshot}, nil
 }
 
 // ScanEntries passes the entries of scan in one snapshot to yield, in bounded memory.

@@ -27,14 +27,17 @@ type pageCursor struct {
 	signature codec.Signature
 }
 
-// scanDigest binds a cursor to its database, range and direction.
+// scanDigest binds a cursor to its database, range and direction, and a signed one to its collection too.
 type scanDigest [8]byte
 
-func (r Reader) getScanDigest(scan Scan) (digest scanDigest) {
+func (r Reader) getScanDigest(scan Scan, isSigned bool) (digest scanDigest) {
 	var e codec.Encoder
 	e.PutFixed(r.Partitions.Directory.Names.ID[:])
 	e.PutRange(scan.Keys)
 	e.PutBool(scan.Reverse)
+	if isSigned && scan.CollectionInfix != "" { // Version 0.5 must compute the same digest for an unsigned cursor.
+		e.PutString(scan.CollectionInfix)
+	}
 	sum := sha256.Sum256(e.Bytes)
 	copy(digest[:], sum[:])
 	return digest
@@ -42,8 +45,13 @@ func (r Reader) getScanDigest(scan Scan) (digest scanDigest) {
 
 // MatchesCursor reports whether cursor continues scan.
 func (r Reader) MatchesCursor(scan Scan, cursor string) bool {
-	_, err := decodeCursor(cursor, r.getScanDigest(scan))
+	_, err := r.decodeScanCursor(cursor, scan)
 	return err == nil
+}
+
+func (r Reader) decodeScanCursor(cursor string, scan Scan) (pageCursor, error) {
+	_, signature, _ := codec.OpenSignedText(codec.KindCursor, cursor) // decodeCursor reports the error.
+	return decodeCursor(cursor, r.getScanDigest(scan, signature.IsPresent()))
 }
 
 func encodeCursor(key codec.SigningKey, snapshot *Snapshot, lastKey string, digest scanDigest) string {
@@ -81,9 +89,9 @@ func decodeCursor(cursor string, expectedDigest scanDigest) (pageCursor, error) 
 	return pageCursor{snapshot, lastKey, signature}, nil
 }
 
-// openCursor is decodeCursor that checks the signature too.
-func (r Reader) openCursor(ctx context.Context, text string, expectedDigest scanDigest) (pageCursor, error) {
-	cursor, err := decodeCursor(text, expectedDigest)
+// openCursor is decodeScanCursor that checks the signature too.
+func (r Reader) openCursor(ctx context.Context, text string, scan Scan) (pageCursor, error) {
+	cursor, err := r.decodeScanCursor(text, scan)
 	if err != nil {
 		return pageCursor{}, err
 	}

@@ -26,6 +26,8 @@ type Scan struct {
 	OmitsValues bool
 	// RequiredInfix is head.FloorFilter.Infix. If it is set, a scan at a timestamp may lack keys of other collections.
 	RequiredInfix string
+	// CollectionInfix distinguishes the signed page cursors of the collections of a group, whose listings across parents have the same Keys.
+	CollectionInfix string
 	// AcknowledgesGaps sets the EndTimestamp of each event of a log to the latest commit of the gaps above it, or 0.
 	// A scan that continues after that event passes those gaps if it has that AcknowledgedGapTimestamp.
 	AcknowledgesGaps         bool
