@@ -3,11 +3,12 @@ package engine
 import (
 	"context"
 
+	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
 	"github.com/nuvola-fleet/ledger/internal/txn"
 )
 
-// CommitBarrier returns once the instance may commit writes of keys.
-type CommitBarrier func(ctx context.Context, keys []string) error
+// CommitBarrier returns once the instance may commit writes of keys, and of any keys in ranges.
+type CommitBarrier func(ctx context.Context, keys []string, ranges []keyrange.Range) error
 
 // SetCommitBarrier makes every transaction call barrier after its closure. nil removes the barrier.
 func (e *Engine) SetCommitBarrier(barrier CommitBarrier) { e.commitBarrier.Store(&barrier) }
@@ -21,5 +22,5 @@ func (e *Engine) waitForCommitBarrier(ctx context.Context, t *txn.Transaction, i
 	if idempotency != nil {
 		keys = append(keys, idempotency.RecordKey)
 	}
-	return (*barrier)(ctx, keys)
+	return (*barrier)(ctx, keys, t.ListWrittenRanges())
 }

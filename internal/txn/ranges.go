@@ -36,6 +36,17 @@ func (t *Transaction) DeleteRange(deleted head.DeletedRange) {
 // ListWrittenKeys returns the keys that the transaction writes one by one, in order.
 func (t *Transaction) ListWrittenKeys() []string { return slices.Sorted(maps.Keys(t.writes)) }
 
+// ListWrittenRanges returns ranges that contain the transaction's other writes: its appends and range deletions.
+func (t *Transaction) ListWrittenRanges() (ranges []keyrange.Range) {
+	for index := range t.appends {
+		ranges = append(ranges, keyrange.ForPrefix(t.appends[index].Key))
+	}
+	for _, deleted := range t.deletedRanges {
+		ranges = append(ranges, deleted.Keys)
+	}
+	return ranges
+}
+
 // getEarlierWrites returns the transaction's writes to key. A range deletion counts as one.
 func (t *Transaction) getEarlierWrites(key string) []head.Write {
 	writes := t.writes[key]

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/nuvola-fleet/ledger/internal/base/background"
+	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
 	"github.com/nuvola-fleet/ledger/internal/policy"
 	"github.com/nuvola-fleet/ledger/internal/registry"
 )
@@ -70,12 +71,15 @@ func (d *declarations) finishAttempt(policyCount int, err error, hasTimedOut boo
 }
 
 // waitForStorage is an engine.CommitBarrier. A damaged or forbidden registry, which the log and Close report, stops no commit.
-func (d *declarations) waitForStorage(ctx context.Context, keys []string) error {
+func (d *declarations) waitForStorage(ctx context.Context, keys []string, ranges []keyrange.Range) error {
+	isWritten := func(p *Policy) bool {
+		return slices.ContainsFunc(keys, p.containsKey) || slices.ContainsFunc(ranges, p.Keys.OverlapsRange)
+	}
 	for {
 		d.mutex.Lock()
 		unstored, attemptEnded, isRegistryUnusable := d.policies[d.storedCount:], d.attemptEnded, d.isRegistryUnusable
 		d.mutex.Unlock()
-		if isRegistryUnusable || !slices.ContainsFunc(unstored, func(p *Policy) bool { return slices.ContainsFunc(keys, p.containsKey) }) {
+		if isRegistryUnusable || !slices.ContainsFunc(unstored, isWritten) {
 			return nil
 		}
 		select {

@@ -112,6 +112,33 @@ func TestCommitFollowsStorageOfItsPolicy(t *testing.T) {
 	})
 }
 
+func TestAppendAndRangeDeletionFollowStorageOfTheirPolicy(t *testing.T) {
+	for name, write := range map[string]func(tx *ledger.Tx, prefix string){
+		"append":   func(tx *ledger.Tx, prefix string) { tx.AppendValue(prefix+"events/", []byte("value")) },
+		"deletion": func(tx *ledger.Tx, prefix string) { tx.DeleteRange(ledger.KeyRange{Prefix: prefix}) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			runInDatabase(t, func(t *testing.T, d *database) {
+				db, connection := d.openTimedInstance()
+				commit := func(prefix string) error {
+					_, err := db.RunTransaction(t.Context(), func(tx *ledger.Tx) error {
+						write(tx, prefix)
+						return nil
+					})
+					return err
+				}
+				rule := connection.SuspendRequests(matchRegistry)
+				d.requireError(db.DeclareRetention("a/", oneYear), nil)
+				d.requireError(commit("b/"), nil)
+				d.requireError(commit("a/"), ledger.ErrRetryable)
+				time.AfterFunc(time.Second, rule.ReleaseRequests)
+				d.requireError(commit("a/"), nil)
+				d.requirePolicyCount(1)
+			})
+		})
+	}
+}
+
 // The pass is paused after its read of the clock reports, while an instance whose clock is slow by more than the age commits.
 func TestPausedPassKeepsCommitsOfSlowClock(t *testing.T) {
 	for _, retention := range []ledger.Retention{{MaxAge: time.Hour}, {HistoryAge: time.Hour}} {
