@@ -105,7 +105,7 @@ func (l totalListing[I]) GetTotals(reader ledger.Reader, query Query) ([]Total[I
 				if lastKey, isValid := parsePosition(layout, query.After); isValid && !query.Reverse {
 					scan.Keys = scan.Keys.IntersectRange(keyrange.Range{Start: keyrange.ForPrefix(lastKey).End}) // Its subtotals follow that key.
 				}
-				scan.Limit = limit
+				scan.Limit, scan.AcknowledgesGaps = limit, false // Totals have no gaps, and a scan that looks for them gets no turn.
 				return scan, err
 			})
 		})

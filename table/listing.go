@@ -53,6 +53,7 @@ func (l listing[K, V]) getPage(run *engine.Run, query Query) ([]Record[K, V], er
 	if err != nil {
 		return nil, err
 	}
+	scan.AcknowledgesGaps = l.records.suffixSize > 0 // Only a log has gaps, and a scan that looks for them gets no turn.
 	var entries []tree.Entry
 	err = l.records.checkKeysInRun(run, func() (_ bool, err error) {
 		entries, err = recordLayout.GetPage(run.Context, run.Engine, run.Source, scan)

@@ -13,7 +13,7 @@ import (
 
 // Each call is the quota recipe of docs/counts.md. It commits, unless the quota is used up.
 func TestWritersOfOneQuotaAllCommit(t *testing.T) {
-	const instanceCount, writerCount = 3, 300
+	const writerCount = 300
 	sizes := table.NewTable[int, struct{ Size int64 }]("sizes")
 	total := table.DeclareSum[struct{}](sizes, "total", "Size")
 	errQuota := errors.New("the quota is exceeded")
@@ -23,21 +23,12 @@ func TestWritersOfOneQuotaAllCommit(t *testing.T) {
 	}{{false, writerCount}, {true, writerCount}, {false, 200}, {true, 200}} {
 		t.Run(fmt.Sprintf("%+v", test), func(t *testing.T) {
 			runDeployment(t, 1, func(t *testing.T, d deployment) {
-				var instances []*ledger.DB
-				if test.hasPeers {
-					for _, peer := range d.database.OpenPeers(instanceCount) {
-						peer.SetProfile(fixedLatency)
-						instances = append(instances, peer.DB)
-					}
-				}
-				for len(instances) < instanceCount {
-					instances = append(instances, d.openDatabase())
-				}
+				instances := d.openWriterInstances(test.hasPeers)
 				var writers sync.WaitGroup
 				var commitCount atomic.Int64
 				for index := range writerCount {
 					writers.Go(func() {
-						_, err := instances[index%instanceCount].RunTransaction(t.Context(), func(tx *ledger.Tx) error {
+						_, err := instances[index%len(instances)].RunTransaction(t.Context(), func(tx *ledger.Tx) error {
 							size, err := total.GetTotal(tx, struct{}{})
 							if err == nil && size >= test.quota {
 								return errQuota

@@ -18,7 +18,7 @@ import (
 //
 // Invariant: each key that such a scan has passed has one read. It is chained if the scan has used a predicted version of the key.
 
-// rewrittenRange is a scan of a run that has written some of its keys.
+// rewrittenRange is a scan of a run that has written some of the keys that it has passed, so that any two such runs conflict.
 type rewrittenRange struct {
 	extent head.Extent
 	// newest is the latest version that the scan has returned, with the start of the range as its key.
@@ -34,18 +34,30 @@ func (t *Transaction) listRewrittenRanges() (ranges []rewrittenRange) {
 			slices.ContainsFunc(ranges, func(other rewrittenRange) bool { return other.extent.Keys.OverlapsRange(keys) }) {
 			continue
 		}
+		passed, writesPassedKey := result.getPassedKeys(), false
 		for key := range t.writes {
 			if keys.ContainsKey(key) {
-				writeCount++
+				writeCount, writesPassedKey = writeCount+1, writesPassedKey || passed.ContainsKey(key)
 			}
 		}
-		if writeCount == 0 || writeCount > policy.MaxTurnRangeWriteCount || !t.call.partitions.Turns.SupportsRange(keys) {
+		// Scans that share only a start which they do not reach need not conflict.
+		mayShareQueue := passed.Start == keys.Start || keys == keyrange.ForPrefix(keys.Start)
+		if !writesPassedKey || !mayShareQueue || writeCount > policy.MaxTurnRangeWriteCount || !t.call.partitions.Turns.SupportsRange(keys) {
 			continue
 		}
 		count := min(cmp.Or(result.scan.Limit, policy.MaxTurnRangeCount), policy.MaxTurnRangeCount)
 		ranges = append(ranges, rewrittenRange{head.Extent{Keys: keys, Count: count, Reverse: result.scan.Reverse}, findNewestVersion(result.entries, keys.Start)})
 	}
 	return ranges
+}
+
+// getPassedKeys returns the part of the scan's range that its result covers.
+func (r *rangeResult) getPassedKeys() keyrange.Range {
+	if r.scan.Limit == 0 || len(r.entries) < r.scan.Limit {
+		return r.scan.Keys
+	}
+	lastKey := r.entries[len(r.entries)-1].Key
+	return r.scan.GetKeysBefore(lastKey).ExtendRange(keyrange.ForKey(lastKey))
 }
 
 // isPredictableScan reports whether a predicted version has all that scan returns.
@@ -212,7 +224,7 @@ func (t *Transaction) predictWrite(key string) (write head.Write, found bool) {
 		if index := slices.IndexFunc(result.entries, hasKey); index >= 0 {
 			replaced, found = result.entries[index], true
 		} else {
-			found = result.scan.Limit == 0 || len(result.entries) < result.scan.Limit
+			found = result.getPassedKeys().ContainsKey(key)
 		}
 	}
 	if next := t.applyOwnWrites(replaced); !next.IsTombstone() {

@@ -119,6 +119,38 @@ func TestScanInTurnIsValidated(t *testing.T) {
 	})
 }
 
+// Each closure loses its first run to a put of a/2. It takes a turn only if all closures of that queue would conflict with each other.
+func TestScanTakesTurnOnlyIfItsWritersConflict(t *testing.T) {
+	for name, test := range map[string]struct {
+		query      ledger.Query
+		writtenKey string
+		takesTurn  bool
+	}{
+		"before the first entry":       {ledger.Query{Prefix: "a/", Limit: 1}, "a/1", true},
+		"beyond the first entry":       {ledger.Query{Prefix: "a/", Limit: 1}, "a/3", false},
+		"after the last entry":         {ledger.Query{Prefix: "a/", Limit: 1, Reverse: true}, "a/3", true},
+		"beyond the last entry":        {ledger.Query{Prefix: "a/", Limit: 1, Reverse: true}, "a/1", false},
+		"after the entry before a key": {ledger.Query{Prefix: "a/", End: "a/4", Limit: 1, Reverse: true}, "a/3", false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runScenario(t, nil, func(c *cluster) {
+				c.operator.commitValues("a/2=0")
+				writer, runCount := c.openInstance(), 0
+				writer.commitTransaction(func(tx *ledger.Tx) error {
+					_, err := tx.GetRange(test.query)
+					if tx.PutValue(test.writtenKey, nil); runCount == 0 {
+						c.operator.commitValues("a/2=1")
+					}
+					runCount++
+					return err
+				})
+				requireEqual(c.t, "hasConflicted", runCount > 1, true)
+				requireEqual(c.t, "takesTurn", writer.getCounter("attempts:chained") > 0, test.takesTurn)
+			})
+		})
+	}
+}
+
 // The first call fails on a key outside the range, after the second has read its insert. It then inserts nothing.
 func TestScanInTurnRerunsIfItsPredecessorFails(t *testing.T) {
 	runScenario(t, nil, func(c *cluster) {
