@@ -15,9 +15,9 @@ A page also kept all stored values until it had copied or decoded the last.
 | --- | --- | --- |
 | 1,536 scattered records of one byte, by an index | 37 to 50 | 4 or less |
 | The same across parents, in either direction | 49 to 50 | 3 or less |
+| 48 records of 1 MiB | 96 | 49 |
 
-**What stays.** Only raw reads drop each value. A table's page of 48 records of 1 MiB holds 96 MiB, and held 49 in a trial in which `decodeRecords` cleared them.
-The result itself stays too, and the bodies of up to 256 GETs. A read-write transaction keeps its first ranges for a repetition.
+**What stays.** The result itself, and the bodies of up to 256 GETs. A read-write transaction keeps its first ranges for a repetition.
 A `GetRange` without a limit loads 10,001 values before it returns `ErrTooLarge`, which is no more than an accepted call holds.
 
-**Tests.** `TestPageOfScatteredRecordsDoesNotRetainTheirLeaves` failed before.
+**Tests.** `TestPageOfScatteredRecordsDoesNotRetainTheirLeaves` and `TestPageOfLargeRecordsHoldsOneCopyOfEach` failed before.

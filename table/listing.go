@@ -85,12 +85,14 @@ func (l listing[K, V]) bindIndexScan(state *indexing.RunState, query Query) (ind
 }
 
 // decodeRecords decodes versions, each of which the entry at the same index in listed has led to.
+// It clears their values, so that a large result is not in memory twice.
 func (l listing[K, V]) decodeRecords(ctx context.Context, e *engine.Engine, listedLayout catalog.Layout, listed, versions []tree.Entry) (records []Record[K, V], err error) {
 	records = make([]Record[K, V], len(versions))
 	for index, version := range versions {
 		if records[index], err = l.records.decodeListedRecord(ctx, e, l.records.restoreAppendCommit(version), getListedPosition(listedLayout, &listed[index])); err != nil {
 			return nil, err
 		}
+		versions[index].Value = ""
 	}
 	return records, nil
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/nuvola-fleet/ledger"
 	"github.com/nuvola-fleet/ledger/table"
+	"github.com/nuvola-fleet/ledger/tuple"
 )
 
 // samplingCodec stores bytes, and calls onDecode for each decoded value.
@@ -75,6 +76,30 @@ func TestPageOfScatteredRecordsDoesNotRetainTheirLeaves(t *testing.T) {
 			})
 			if t.Logf("%s: %d MiB", name, growth>>20); growth > maxGrowth {
 				t.Errorf("%s: the live heap has grown by %d MiB, expected at most %d", name, growth>>20, maxGrowth>>20)
+			}
+		}
+	})
+}
+
+func TestPageOfLargeRecordsHoldsOneCopyOfEach(t *testing.T) {
+	const recordCount, maxGrowth = 48, 48 * ledger.MaxValueSize * 3 / 2
+	codec := samplingCodec{onDecode: new(func())}
+	records := table.NewTableWithCodec[agentKey, []byte]("records", codec, table.InGroup(Orgs))
+	runDeployment(t, 1, func(t *testing.T, d deployment) {
+		db := d.openDatabase()
+		for number := range recordCount {
+			requireResult(commitWrites(t, db, func(tx *ledger.Tx) {
+				records.InsertRecord(tx, agentKey{getOrg(0), number}, make([]byte, ledger.MaxValueSize))
+			}))(t)
+		}
+		query := table.Query{Prefix: tuple.Tuple{getOrg(0)}}
+		for name, readPage := range map[string]func(){
+			"LoadRange": func() { requireResult(records.LoadRange(t.Context(), db, query))(t) },
+			"ListPage":  func() { requireResult(records.ListPage(t.Context(), db, query, ""))(t) },
+		} {
+			growth := measurePageGrowth(codec.onDecode, recordCount-1, readPage)
+			if t.Logf("%s: %d MiB", name, growth>>20); growth > maxGrowth {
+				t.Errorf("%s: the live heap has grown by %d MiB for a page of %d, expected at most %d", name, growth>>20, recordCount, maxGrowth>>20)
 			}
 		}
 	})
