@@ -18,6 +18,17 @@ A backfill copies no section of a dropped index, and a reader whose reference is
 **Second fix.** A model-run test found the values in a restore of a backup from before format 4. A copy has that format at once, so no finalization follows. A restore, and an import of tables, now end with the same purge.
 Clearing the sections during the load was rejected on paper: each part would need the catalog of the backup first. The cost is one more instance that reads the catalog, and a rewrite of each table with such a drop.
 
+An independent test timed restores of such a backup, on the stand-in with standard latency:
+
+| Backup | Before | With the purge |
+| --- | --- | --- |
+| 200,000 records | 9 s | 31 s |
+| 600,000 records | 14 s | 70 s |
+| 8 tables of 500 records, purged one after another | 7 s | 41 s |
+| No dropped index | 7 s | 7 s |
+
+The database is usable during the purge. The purge reports no progress and is no job, so a killed command leaves the values (48 of 48) until it is repeated. The runbook says so.
+
 **Wrong guess.** The same test found the values of an index that version 0.1 had dropped, after finalization. A step that scrubbed all tables of format 1 changed nothing, and was discarded.
 That version has no manifests. The values are the history of the entries, which its drop deleted and did not erase. Any later drop, or erasure of a record, erases them.
 
