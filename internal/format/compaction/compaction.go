@@ -20,6 +20,8 @@ import (
 type Step struct {
 	deletions head.RangeDeletions
 	purge     head.Purge
+	// floors are those of the head before the step.
+	floors head.HistoryFloors
 	// liveKeys and historyKeys are the remaining keys, in the key space of each tree.
 	liveKeys, historyKeys keyrange.Set
 	// lastStream is the prefix of the last stream of which the step keeps a tombstone.
@@ -49,7 +51,7 @@ func ListSteps(h *head.Head) (steps []*Step) {
 		if h.RefusesRemoval(purge.Removal) {
 			purge.Ranges = nil // The step ends the purge.
 		}
-		s := &Step{purge: purge, Result: head.Compaction{PurgeNumber: uint64(index + 1)}}
+		s := &Step{purge: purge, floors: h.HistoryFloors, Result: head.Compaction{PurgeNumber: uint64(index + 1)}}
 		steps = append(steps, s.setKeys(len(purge.Ranges), func(index int) (keyrange.Range, string) { return purge.Ranges[index], purge.Cursor }))
 	}
 	if len(steps) > 0 && (len(h.RangeDeletions) == 0 || h.TreeVersion%2 == 1) {

@@ -99,9 +99,7 @@ func (s *Step) removeVersion(version, successor *item, rewrite *tree.Rewrite) er
 		endTimestamp, s.Result.MaxPurgedTimestamp = successor.Timestamp, max(s.Result.MaxPurgedTimestamp, version.Timestamp)
 	}
 	if s.purge.Removal != head.RemovalNone {
-		if s.mayPrecedeVisibleEvent(version) {
-			s.Result.MaxPurgedTimestamp = max(s.Result.MaxPurgedTimestamp, version.Timestamp)
-		}
+		s.Result.MaxPurgedTimestamp = max(s.Result.MaxPurgedTimestamp, s.getPassedTimestamp(version))
 		rewrite.Removed = append(rewrite.Removed, version.Entry)
 		s.raiseFloor(version.key, head.HistoryFloor{Timestamp: endTimestamp, Revision: version.Revision})
 	} else if stub := version.Entry; !stub.IsTombstone() {
@@ -111,14 +109,26 @@ func (s *Step) removeVersion(version, successor *item, rewrite *tree.Rewrite) er
 	return s.releaseValue(version)
 }
 
-// mayPrecedeVisibleEvent reports whether version ends an append while a later one of its stream may have had a value. A consumer
-// can then have passed that append, which an import that returns it must know. A standby copies the result of its primary.
-func (s *Step) mayPrecedeVisibleEvent(version *item) bool {
-	if !version.IsTombstone() || s.purge.OmitsFloor || streams.GetPosition(version.key) != version.key {
-		return false
+// getPassedTimestamp bounds the deletions of appends that a consumer may have passed, and of which no trace remains without version.
+// An import that returns those appends must know them. A standby copies the result of its primary.
+//
+// It is 0 for a trim, which leaves a floor and one deletion of each stream. That floor also covers the younger values
+// that the trim keeps, so each increment with history would replace its keys if MaxPurgedTimestamp reached them.
+func (s *Step) getPassedTimestamp(version *item) (timestamp uint64) {
+	if s.purge.Removal == head.RemovalTrimmed || s.purge.OmitsFloor || !version.IsTombstone() || streams.GetPosition(version.key) != version.key {
+		return 0
 	}
+	for _, floor := range s.floors {
+		if floor.Removal == head.RemovalTrimmed && floor.OverlapsRange(keyrange.ForKey(version.key)) {
+			timestamp = max(timestamp, floor.Timestamp)
+		}
+	}
+	// No consumer has passed an append that was erased together with all later ones.
 	laterEvents := keyrange.Range{Start: version.key, End: streams.GetKeys(streams.GetPrefix(version.key)).End}
-	return !head.IsErasureTombstone(&version.Entry) || !s.purge.Scope.ContainsRange(laterEvents)
+	if head.IsErasureTombstone(&version.Entry) && s.purge.Scope.ContainsRange(laterEvents) {
+		return timestamp
+	}
+	return max(timestamp, version.Timestamp)
 }
 
 func (s *Step) releaseValue(version *item) error {

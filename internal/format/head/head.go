@@ -85,7 +85,7 @@ type Contents struct {
 	HistoryFloors HistoryFloors
 	// RangeDeletions hides versions until compaction has removed them. It is not modified in place.
 	RangeDeletions RangeDeletions
-	// MaxPurgedTimestamp is the highest timestamp of a value, or of the deletion of an append, that a purge has removed,
+	// MaxPurgedTimestamp is the highest timestamp of a value that a purge has removed, or of the deletion of an append in an erased stream,
 	// and MaxExpiredTimestamp that of an append that has expired.
 	MaxPurgedTimestamp, MaxExpiredTimestamp uint64
 	// TreeVersion grows whenever either root changes.
