@@ -100,6 +100,8 @@ type restoreParameters struct {
 	// HasLastLayout and HasRestoredLayout mean that the job uses the backupLayout of the last pass that it reads, and of the last that it merges.
 	HasLastLayout     bool `json:"has_last_layout,omitempty"`
 	HasRestoredLayout bool `json:"has_restored_layout,omitempty"`
+	// ChecksIndexStarts means that the job calls removeOrphanedIndexStarts. One that version 0.5 has begun may have stored those partitions.
+	ChecksIndexStarts bool `json:"checks_index_starts,omitempty"`
 }
 
 func (j *restoreJob) newRequest(ctx context.Context) (request load.Request, err error) {
@@ -132,7 +134,7 @@ func (j *restoreJob) newRequest(ctx context.Context) (request load.Request, err 
 		input, laterPassCount = append(input, " keep erased"...), 0
 	}
 	digest := sha256.Sum256(input)
-	selected := restoreParameters{PassCount: passCount, LaterPassCount: laterPassCount}
+	selected := restoreParameters{PassCount: passCount, LaterPassCount: laterPassCount, ChecksIndexStarts: !j.isSeed}
 	if !j.isSeed { // Version 0.5 compatibility: it can share the first copy of a standby, whose plan is recent.
 		if selected.HasLastLayout, err = j.source.checkHasLayout(ctx, passCount+laterPassCount-1); err == nil {
 			selected.HasRestoredLayout, err = j.source.checkHasLayout(ctx, passCount-1)
@@ -200,7 +202,9 @@ func (j *restoreJob) selectPasses(ctx context.Context, job *load.Job) (err error
 		state.Retention = registry.Retention{}
 	}
 	err = state.PrepareLoad(ctx, &job.Load)
-	j.load = job.Load
+	if j.load = job.Load; err == nil && parameters.ChecksIndexStarts {
+		err = j.removeOrphanedIndexStarts(ctx)
+	}
 	return err
 }
 

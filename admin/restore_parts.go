@@ -71,8 +71,18 @@ func (j *restoreJob) openChain(ctx context.Context, partIndex int) (chain *expor
 
 // restorePart needs no earlier check of its input, because nothing is visible before all parts are stored.
 func (j *restoreJob) restorePart(ctx context.Context, partIndex int) (part restoredPart, err error) {
-	keys, writer := j.plan.getKeys(partIndex, partIndex+1), j.newPartWriter(ctx, partIndex)
+	writer := j.newPartWriter(ctx, partIndex)
 	defer writer.close()
+	floors, maxPurgedTimestamp, err := j.readPart(ctx, partIndex, func(version tree.Entry) error { return writer.addVersion(ctx, version) })
+	if err != nil {
+		return part, err
+	}
+	return writer.finishPieces(ctx, floors, maxPurgedTimestamp)
+}
+
+// readPart passes the restored versions of a part to visit, in the order of an export. It returns the bounds of their history.
+func (j *restoreJob) readPart(ctx context.Context, partIndex int, visit func(tree.Entry) error) (_ head.HistoryFloors, maxPurgedTimestamp uint64, err error) {
+	keys := j.plan.getKeys(partIndex, partIndex+1)
 	var bounds historyBounds
 	lastKey := ""
 	later, err := j.loadLaterErasures(ctx, partIndex, func(version tree.Entry) error {
@@ -82,10 +92,9 @@ func (j *restoreJob) restorePart(ctx context.Context, partIndex int) (part resto
 			}
 		}
 		lastKey = version.Key
-		return writer.addVersion(ctx, version)
+		return visit(version)
 	})
 	var chain *exportChain
-	var maxPurgedTimestamp uint64
 	if err == nil {
 		chain, maxPurgedTimestamp, err = j.openChain(ctx, partIndex)
 	}
@@ -105,10 +114,10 @@ func (j *restoreJob) restorePart(ctx context.Context, partIndex int) (part resto
 		err = fmt.Errorf("%w: it belongs to another backup", ledger.ErrCorrupt)
 	}
 	if err != nil {
-		return part, fmt.Errorf("part %d of the backup: %w", partIndex, err)
+		return nil, 0, fmt.Errorf("part %d of the backup: %w", partIndex, err)
 	}
 	maxPurgedTimestamp = max(min(getMaxErasureTimestamp(bounds.floors), maxPurgedTimestamp), getMaxErasureTimestamp(later.listFloors()))
-	return writer.finishPieces(ctx, bounds.floors.AddFloors(later.listFloors()...), maxPurgedTimestamp)
+	return bounds.floors.AddFloors(later.listFloors()...), maxPurgedTimestamp, nil
 }
 
 // joinPieces stores the partition that starts with a piece, and returns the count of its records.

@@ -16,12 +16,25 @@ A start key changes no answer.
 
 **Tests.** `TestErasureLeavesNoStartKeyOfVersionThatDatabaseLacks/until` fails without the fix. `TestRestoreHasPartitionsOfItsLastBackup` had required the later start keys, and now requires their absence.
 
-## What is open
+## The restored pass has such start keys too
 
-The restored pass can have such a start key itself: `--as-of` omits its last versions, and a backup without history omits all replaced ones. Version 0.5 has both faults too. Those two cases of the test are expected to fail.
+`--as-of` omits the last versions of its pass, and a backup without history omits all replaced ones. Version 0.5 has both faults too.
 
-| Option, compared by reasoning | Why not |
+| Option | Verdict |
 | --- | --- |
-| For `--as-of`, the layout of the pass before | A database that was filled between two passes would be restored into one partition, and the first pass has none before it |
-| No start key inside an index value | Each large index would be one partition |
-| Keep a start key only if a restored entry shares its prefix | It is exact. But the partitions are fixed before any process reads a part, so it needs another round over all parts |
+| For `--as-of`, the layout of the pass before | Not built. A database that was filled between two passes would be restored into one partition |
+| No start key inside an index value | Not built. Each large index would be one partition |
+| The backup checks each start key, and stores the timestamp of an entry with its prefix | Not built. It would not repair existing backups |
+| Erase the start keys in the restored database | Not built. They would be stored first |
+| **Keep a start key only if the first restored entry of its partition shares its prefix** | Chosen |
+
+**Fix.** Before it writes any piece, a restore reads each part that has such a start key, up to the entry after the last one. The processes share that round as tasks, and join the partitions that fail.
+A job that version 0.5 has begun skips it, and so does the first copy of a standby.
+
+**Wrong guess.** That the next entry in any partition would do. A model made random updates, splits, erasures and backups, restored one, and erased every record there.
+Of 150 seeds, at least 24 left a secret without the check, 4 with that first rule, and none with the final one. Those 4 had an empty partition before the entry, which showed [a fault of erasures themselves](bug-distant-start-key-stays.md).
+
+**Cost.** In the worst case, the only part has a start key at its end, and is read twice: a restore of 30,000 indexed records took 1.8 to 2.0 s of CPU time instead of 1.1 to 1.2 s, in four runs each.
+A start key at the beginning of a part takes one more reading of its increments and of its first entries. That was not timed. A joined partition splits again under load.
+
+**Tests.** The cases `as of` and `no history` were expected failures. `TestRestoreKeepsOnlyStartKeysOfIndexEntriesThatItLoads` also requires that the other start keys stay.

@@ -15,7 +15,6 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
 	"github.com/nuvola-fleet/ledger/internal/format/tree"
 	"github.com/nuvola-fleet/ledger/internal/lab/jobtest"
-	"github.com/nuvola-fleet/ledger/internal/lab/knownbug"
 	"github.com/nuvola-fleet/ledger/internal/lab/remnants"
 	"github.com/nuvola-fleet/ledger/internal/read"
 	"github.com/nuvola-fleet/ledger/objectstore"
@@ -95,10 +94,6 @@ func TestRestoreReturnsNoErasedStartKeyOfIndex(t *testing.T) {
 func TestErasureLeavesNoStartKeyOfVersionThatDatabaseLacks(t *testing.T) {
 	for _, cause := range []string{"until", "as of", "no history"} {
 		t.Run(cause, func(t *testing.T) {
-			reportError := t.Errorf
-			if cause != "until" {
-				reportError = knownbug.ExpectFailure(t, "start-key-outlasts-its-record").Errorf
-			}
 			runInDatabase(t, func(t *testing.T, d *database) {
 				ctx, key, backup, store := t.Context(), memberKey{"acme", 1}, memstore.NewStore(), memstore.NewStore()
 				backUp := func() ledger.Timestamp {
@@ -123,9 +118,72 @@ func TestErasureLeavesNoStartKeyOfVersionThatDatabaseLacks(t *testing.T) {
 				d.requireError(errors.Join(members.EraseRecord(ctx, db, key, jobtest.WithNewID()), db.Close(ctx)), nil)
 				found, err := remnants.SearchStore(ctx, store, secretPattern)
 				if d.requireError(err, nil); len(found.ObjectNames) > 0 {
-					reportError("secrets=%v, expected none", found.ObjectNames)
+					t.Errorf("secrets=%v, expected none", found.ObjectNames)
 				}
 			})
+		})
+	}
+}
+
+// Each email starts a partition, and every other one is replaced before the backup. The rest follow an empty partition whose start key has their prefix.
+func TestRestoreKeepsOnlyStartKeysOfIndexEntriesThatItLoads(t *testing.T) {
+	for _, variant := range []struct{ hasIncrement, hasLayouts bool }{{false, false}, {false, true}, {true, true}} {
+		t.Run(fmt.Sprintf("%+v", variant), func(t *testing.T) {
+			runInDatabase(t, func(t *testing.T, d *database) {
+				const memberCount = 6
+				ctx, backup, store := t.Context(), objectstore.Store(memstore.NewStore()), memstore.NewStore()
+				if variant.hasIncrement {
+					d.requireError(getError(admin.BackUpDatabase(ctx, d.db, backup, admin.BackupOptions{})), nil)
+				}
+				for index := range memberCount {
+					d.putMember(memberKey{"acme", index}, member{Email: fmt.Sprintf("secret%d@test.example", index)})
+				}
+				var entryKeys, expectedKeys []string
+				d.requireError(engine.UnwrapHandle(d.db).GetReader().ScanEntries(ctx, read.Scan{Keys: keyrange.ForPrefix(head.IndexEntryPrefix)}, read.Options{}, func(entry tree.Entry) bool {
+					if secretPattern.MatchString(entry.Key) {
+						entryKeys = append(entryKeys, entry.Key)
+					}
+					return true
+				}), nil)
+				for index, key := range entryKeys {
+					if d.splitWithSalt(d.db, key); index%2 == 0 {
+						expectedKeys = append(expectedKeys, key)
+						d.splitWithSalt(d.db, key[:len(key)-len("e\x00\x01")])
+					} else {
+						d.putMember(memberKey{"acme", index}, member{Email: fmt.Sprint("ada", index)})
+					}
+				}
+				d.requireError(getError(admin.BackUpDatabase(ctx, d.db, backup, admin.BackupOptions{})), nil)
+				if !variant.hasLayouts {
+					backup = backupWithoutLayouts{backup}
+				}
+				d.requireError(getError(admin.RestoreDatabase(ctx, store, backup, admin.RestoreOptions{JobID: "restore"})), nil)
+				if report, err := admin.VerifyDatabase(ctx, store, admin.VerifyOptions{}); err != nil || len(report.Faults) > 0 {
+					t.Errorf("faults=%v err=%v, expected none", report.Faults, err)
+				}
+
+				db, err := ledger.OpenDatabase(ctx, store)
+				d.requireError(err, nil)
+				partitions := engine.UnwrapHandle(db).GetReader().Partitions
+				segments, err := partitions.LoadRange(ctx, keyrange.ForPrefix(head.IndexEntryPrefix), partitions.RequireFresh())
+				d.requireError(err, nil)
+				var startKeys []string
+				for _, segment := range segments {
+					if key := head.RemoveSalt(segment.Keys.Start); secretPattern.MatchString(key) {
+						startKeys = append(startKeys, key)
+					}
+				}
+				if len(startKeys) != memberCount/2 || !slices.Equal(startKeys, expectedKeys) {
+					t.Errorf("startKeys=%q, expected %q", startKeys, expectedKeys)
+				}
+				for index := range memberCount {
+					d.requireError(members.EraseRecord(ctx, db, memberKey{"acme", index}, jobtest.WithNewID()), nil)
+				}
+				d.requireError(db.Close(ctx), nil)
+				if found, err := remnants.SearchStore(ctx, store, secretPattern); err != nil || len(found.ObjectNames) > 0 {
+					t.Errorf("secrets=%v err=%v, expected none", found.ObjectNames, err)
+				}
+			}, withSmallNodes)
 		})
 	}
 }
