@@ -10,7 +10,9 @@ import (
 
 	"github.com/nuvola-fleet/ledger"
 	"github.com/nuvola-fleet/ledger/admin"
+	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/lab/jobtest"
+	"github.com/nuvola-fleet/ledger/internal/lab/knownbug"
 	"github.com/nuvola-fleet/ledger/ledgertest"
 )
 
@@ -148,19 +150,45 @@ func TestImportReturnsEventAgainAfterErasureOfLaterEvent(t *testing.T) {
 	})
 }
 
-func TestConsumerIsRefusedAfterImportReturnsErasedRangeWithEventThatItHasPassed(t *testing.T) {
+// continueAfterImportOfErasedStream returns the error of a consumer that has passed a deleted event, once an import has returned its erased stream.
+// With isErasedByVersion05, MaxPurgedTimestamp covers only the values, as after a purge by that version.
+func continueAfterImportOfErasedStream(t *testing.T, isErasedByVersion05 bool, options ...ledger.Option) (err error) {
 	synctest.Test(t, func(t *testing.T) {
-		database := ledgertest.NewDatabase(t)
-		db := database.OpenInstance().DB
+		ctx, database := t.Context(), ledgertest.NewDatabase(t)
+		db := database.OpenInstance(options...).DB
 		first, position := appendEvent(t, db), appendEvent(t, db)
 		export := exportDatabase(t, db, admin.ExportOptions{})
+		entries, readErr := db.GetRange(ctx, ledger.Query{Prefix: "log/", After: first})
+		mustSucceed(t, readErr)
 		commitWrites(t, db, func(tx *ledger.Tx) { tx.DeleteValue(first) })
-		mustSucceed(t, db.EraseRange(t.Context(), ledger.KeyRange{Prefix: "log/"}, jobtest.WithNewID()))
-		mustSucceed(t, importFiles(t.Context(), database.GetStore(), admin.ImportOptions{}, export))
-		if _, err := db.GetRange(t.Context(), ledger.Query{Prefix: "log/", After: position}); !errors.Is(err, ledger.ErrHistoryUnavailable) {
-			t.Errorf("err=%v, expected ErrHistoryUnavailable", err)
+		mustSucceed(t, db.EraseRange(ctx, ledger.KeyRange{Prefix: "log/"}, jobtest.WithNewID()))
+		if isErasedByVersion05 {
+			manager, view := loadView(t, db, position)
+			next := view.Head.MakeNextRevision()
+			next.MaxPurgedTimestamp = uint64(entries[0].Timestamp)
+			mustSucceed(t, getError(database.GetStore().PutObject(ctx, manager.GetHeadName(view.Keys.Start), head.EncodeHead(next), view.ETag)))
 		}
+		mustSucceed(t, importFiles(ctx, database.GetStore(), admin.ImportOptions{}, export))
+		_, err = db.GetRange(ctx, ledger.Query{Prefix: "log/", After: position})
 	})
+	return err
+}
+
+func TestConsumerIsRefusedAfterImportReturnsErasedRangeWithEventThatItHasPassed(t *testing.T) {
+	for name, options := range map[string][]ledger.Option{"current format": nil, "format 3": {createInFormat3}} {
+		if err := continueAfterImportOfErasedStream(t, false, options...); !errors.Is(err, ledger.ErrHistoryUnavailable) {
+			t.Errorf("%s: err=%v, expected ErrHistoryUnavailable", name, err)
+		}
+	}
+}
+
+func TestConsumerIsRefusedAfterImportReturnsRangeThatVersion05HasErased(t *testing.T) {
+	bug := knownbug.ExpectFailure(t, "consumer-misses-returned-events")
+	if err := continueAfterImportOfErasedStream(t, true, createInFormat3); err == nil {
+		bug.Errorf("err=nil, expected ErrHistoryUnavailable")
+	} else if !errors.Is(err, ledger.ErrHistoryUnavailable) {
+		t.Error(err)
+	}
 }
 
 // In each case, a consumer may be at the last of three events, and lack an earlier one.

@@ -75,3 +75,10 @@ The model got erasures of the stream, of parts of it and of single events, and f
 A purge by version 0.5 counts only values, as before.
 
 **Tests.** `TestConsumerIsRefusedAfterImportReturnsErasedRangeWithEventThatItHasPassed` was the expected failure. `TestConsumerIsRefusedAfterErasuresHideThatItHasPassedEvent` has one case for each find of the model.
+
+## What is open
+
+A purge by version 0.5 leaves no trace of the deletion, so the consumer still gets no error after one. The storage format does not matter: this version refuses the consumer in format 3 too.
+The head then equals that of a stream that was only exported, erased and imported, whose positions must stay valid.
+
+`TestConsumerIsRefusedAfterImportReturnsRangeThatVersion05HasErased` is the expected failure. It lowers `MaxPurgedTimestamp` to what that version stores.

@@ -25,5 +25,6 @@ Three runs each in virtual time. Two peers keep the head busy, and the store-onl
 **Cost.** The peers wait for those locks, as they did in version 0.5. In 200 runs of the test, 24 closures took 6.3 to 7.7 s, and the slowest call of a peer 4.4 to 10.3 s. Without the fix, that took 0.5 s.
 
 **What remains.** Locks serve under ten calls per second, so [hundreds of store-only closures](bug-hot-record-collapses.md) still fail on a key that peers keep writing.
+`TestBurstOfStoreOnlyClosuresCommitsOnKeyThatPeersKeepWriting` is the expected failure. In 110 runs, 48 to 63 of its 120 closures committed within their timeout of 10 s. With 600 closures and the default timeout, it took minutes of CPU time.
 
 **Test.** `TestStoreOnlyClosuresCommitBesideBusyOwner` has the first two columns.
