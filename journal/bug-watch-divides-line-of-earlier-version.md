@@ -12,7 +12,8 @@
 | Only end the partial line | It destroys no bytes, but `jq` again stops at the line of a killed run, which needs no second watcher |
 | A lease on the file, to find other writers | It counts readers such as `tail -f`, and misses a writer that shares the descriptor |
 | Overwrite the line once this run has printed it again | A restart may print other batches, and never the same checkpoint |
-| **Change nothing if the file grows within 3 s** | Chosen. All 15 rounds had their 20,000 changes |
+| Change nothing if the file grows within 3 s | Built second. All 15 rounds had their 20,000 changes, but [another watcher's line was lost](bug-watch-wait-loses-other-line.md) |
+| **Change nothing if the line is continued within 3 s** | Chosen |
 
 **Cost.** A start after a shortened write takes 3 s longer.
 

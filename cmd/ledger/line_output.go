@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"bytes"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -32,7 +33,7 @@ const partialLineTimeout = 3 * time.Second
 
 // repairLastLine lets the next line of output be valid JSON, if output is a regular file. A kill, a full disk or a power loss can interrupt
 // any write. It overwrites the start of a JSON object with spaces, and ends any other text. It returns the count of overwritten bytes.
-// Other processes may be appending to the file, so it never truncates, and changes nothing if the file grows within timeout.
+// Other processes may be appending to the file, so it never truncates, and keeps a line that one of them continues within timeout.
 func repairLastLine(output io.Writer, timeout time.Duration) (int, error) {
 	file, isFile := output.(*os.File)
 	if !isFile {
@@ -56,20 +57,40 @@ func repairLastLine(output io.Writer, timeout time.Duration) (int, error) {
 	if err := unix.Utimes(editor.Name(), nil); err != nil {
 		return 0, err
 	}
-	for deadline := time.Now().Add(timeout); ; time.Sleep(10 * time.Millisecond) {
-		isLastCheck := !time.Now().Before(deadline)
-		if end, err := file.Seek(0, io.SeekEnd); err != nil || end != info.Size() {
-			return 0, err
+	if end, err := file.Seek(0, io.SeekEnd); err != nil {
+		return 0, err
+	} else if line[0] != '{' && line[0] != 0 || json.Valid(line) || len(line) == maxPartialLineSize {
+		if end == info.Size() {
+			_, err = file.WriteString("\n")
 		}
-		if isLastCheck {
-			break
-		}
-	}
-	if line[0] != '{' && line[0] != 0 || json.Valid(line) || len(line) == maxPartialLineSize {
-		_, err = file.WriteString("\n")
 		return 0, err
 	}
-	return editor.WriteAt(bytes.Repeat([]byte(" "), len(line)), info.Size()-int64(len(line)))
+	offset := info.Size() - int64(len(line))
+	if isAbandoned, err := isLineAbandoned(editor, offset, line, timeout); err != nil || !isAbandoned {
+		return 0, err
+	}
+	return editor.WriteAt(bytes.Repeat([]byte(" "), len(line)), offset)
+}
+
+// isLineAbandoned reports whether the partial line at offset is followed by a whole line of JSON, or by nothing until timeout.
+// The rest of a divided JSON object is never valid by itself.
+func isLineAbandoned(file *os.File, offset int64, line []byte, timeout time.Duration) (bool, error) {
+	for deadline := time.Now().Add(timeout); ; time.Sleep(10 * time.Millisecond) {
+		isLastCheck := !time.Now().Before(deadline)
+		content, err := bufio.NewReader(io.NewSectionReader(file, offset, 2*maxPartialLineSize)).ReadBytes('\n')
+		if err != nil && !errors.Is(err, io.EOF) {
+			return false, err
+		}
+		appended, isUnchanged := bytes.CutPrefix(content, line)
+		switch {
+		case !isUnchanged: // Another process has repaired or truncated the file.
+			return false, nil
+		case err == nil:
+			return json.Valid(appended), nil
+		case isLastCheck:
+			return len(appended) == 0, nil
+		}
+	}
 }
 
 // readPartialLine returns up to maxPartialLineSize bytes between the last line end of file and the offset end, without leading spaces.

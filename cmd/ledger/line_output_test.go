@@ -91,6 +91,11 @@ const dividedLine = `{"key":"config/1"}` + "\n"
 
 // watchBesideDividedLine starts a watcher between the two writes of dividedLine, as version 0.5 makes them, and returns the shared file's content.
 func watchBesideDividedLine(t *testing.T, writeInterval time.Duration) string {
+	return watchBetweenWrites(t, writeInterval, dividedLine[:10], dividedLine[10:])
+}
+
+// watchBetweenWrites starts a watcher on a file with initialText, appends each of laterTexts after writeInterval, and returns the file's content.
+func watchBetweenWrites(t *testing.T, writeInterval time.Duration, initialText string, laterTexts ...string) string {
 	path := filepath.Join(t.TempDir(), "changes.jsonl")
 	synctest.Test(t, func(t *testing.T) {
 		appendToFile := func(write func(io.Writer) error) {
@@ -105,11 +110,13 @@ func watchBesideDividedLine(t *testing.T, writeInterval time.Duration) string {
 				return err
 			})
 		}
-		appendText(dividedLine[:10])
+		appendText(initialText)
 		var watcher sync.WaitGroup
 		watcher.Go(func() { appendToFile(func(file io.Writer) error { return writeChanges(file) }) })
-		time.Sleep(writeInterval)
-		appendText(dividedLine[10:])
+		for _, text := range laterTexts {
+			time.Sleep(writeInterval)
+			appendText(text)
+		}
 		watcher.Wait()
 	})
 	content, err := os.ReadFile(path)
@@ -125,6 +132,36 @@ func TestWatchKeepsLineThatVersion05IsWriting(t *testing.T) {
 	}
 	if content := watchBesideDividedLine(t, 2005*time.Millisecond); content != dividedLine+`{"checkpoint":0,"cursor":""}`+"\n" {
 		t.Errorf("content=%q, expected both lines", content)
+	}
+}
+
+func TestWatchKeepsLineAppendedDuringRepair(t *testing.T) {
+	if runtime.GOOS != "linux" {
+		t.Skip("only /proc can open a file descriptor for reading")
+	}
+	const checkpoint = `{"checkpoint":0,"cursor":""}` + "\n"
+	for _, test := range []struct {
+		initialText string
+		laterTexts  []string
+		expected    string
+	}{
+		{`{"ke`, []string{dividedLine + dividedLine}, "    " + dividedLine + dividedLine + checkpoint},
+		{`{"ke`, []string{dividedLine[:10], dividedLine[10:]}, "    " + dividedLine + checkpoint},
+		{"\x00\x00", []string{dividedLine}, "  " + dividedLine + checkpoint},
+		{`{"value":`, []string{"{}", "}\n"}, `{"value":{}}` + "\n" + checkpoint},
+		{"{}", []string{dividedLine}, "{}\n" + checkpoint + dividedLine},
+		{"a note", []string{dividedLine}, "a note\n" + checkpoint + dividedLine},
+	} {
+		if content := watchBetweenWrites(t, 305*time.Millisecond+time.Microsecond, test.initialText, test.laterTexts...); content != test.expected {
+			t.Errorf("initialText=%q laterTexts=%q: content=%q, expected %q", test.initialText, test.laterTexts, content, test.expected)
+		}
+	}
+}
+
+func TestWatchKeepsLineAppendedBeforeRestart(t *testing.T) {
+	expectation := knownbug.ExpectFailure(t, "watch-wait-loses-other-line")
+	if content := watchBetweenWrites(t, 0, `{"ke`+dividedLine); !strings.HasPrefix(strings.TrimSpace(content), dividedLine) {
+		expectation.Errorf("content=%q, expected the line %q", content, dividedLine)
 	}
 }
 
