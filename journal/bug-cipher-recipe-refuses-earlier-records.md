@@ -19,16 +19,25 @@ The second version required that the type accept the unknown name, and so refuse
 
 ## Is one simpler rule right?
 
-No. The probe could not read an omitted zero through a map, nor a number under a former name. Version 0.5 reads both. Nine cases of decoders with maps and former names gave these counts of wrong refusals. No rule lost a field.
+No. The probe cannot read an omitted zero through a map, nor a number under a former name. Version 0.5 reads both. Nine cases of decoders with maps and former names gave these counts of wrong refusals. No rule lost a field in those cases.
 
 | Rule for a scalar that the round trip lacks | Wrong refusals |
 | --- | --- |
-| The probe, for texts | 4 |
+| **The probe, for texts** | 4. Kept |
 | It is a zero text | 3: every former name |
 | Its removal changes the round trip | 3, and two earlier cases: an omitted zero changes nothing |
 | Either of those two | 1: a former name beside the new one, which the probe reads. A decoder or encoder that is not deterministic would pass every unknown field |
-| **The probe for every scalar, or it is the zero of a field of that name in the Go type** | 1. Chosen, because it refuses nothing that was read before |
+| The probe for every scalar, or it is the zero of a field of that name in the Go type | 1. Built in a6e4ff69, and reverted |
 
-A decoder that reads a zero and one that ignores it give the same value, so only the type can tell them apart. `TestEncryptingCodecReadsMembersThatDecoderReads` has the cases, and three failed before.
+**Failed attempt.** The last rule turned refusals into losses, as a model-run test on real processes showed:
 
-**Open.** A former name is refused if the type decodes through a map, or if its value is an object or an array. `TestEncryptingCodecReadsFormerNameThroughMap` is expected to fail. A third rule would read it, at the risk of a lost field where a refusal loses nothing.
+| Stored value | What an older release's get and put did | Cause |
+| --- | --- | --- |
+| `{"State":"enabled","Endpoint":{"Port":443,"State":"disabled"}}` | It dropped the inner `State` | Reflection matched the name at any depth, and the outer field's zero has that text |
+| `{"80":5,"443":7}`, through `map[int]int` | It dropped `443` | The decoder refuses the probe's unknown name with any value, like a strict one. [Texts have this fault too](bug-cipher-recipe-drops-member-of-typed-map.md) |
+| 2,000 elements with a renamed number, 38 KB | It took 15 s | Three encodings and decodings of the record for each member |
+
+The wrong guess was that nine cases cover the decoders. A decoder that reads a zero and one that ignores it give the same value, and each rule that told them apart had a counterexample. A refusal loses nothing, so no further rule was tried.
+`TestEncryptingCodecReadsMembersThatDecoderReads` has both losses, and fails with that rule.
+
+**Open.** The codec refuses an omitted zero text if the type decodes through a map. It refuses a former name if the type decodes through a map, or if the value is not a text. Version 0.5 reads them all. `TestEncryptingCodecReadsEarlierRecords` is expected to fail.

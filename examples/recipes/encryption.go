@@ -2,13 +2,11 @@ package recipes
 
 import (
 	"bytes"
-	"cmp"
 	"crypto/cipher"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"maps"
-	"reflect"
 	"slices"
 	"strings"
 
@@ -55,19 +53,15 @@ func (c EncryptingCodec[V]) DecodeValue(data []byte) (value V, err error) {
 		altered, _ := json.Marshal(storedMembers) // It has only decoded JSON.
 		return json.Unmarshal(altered, new(V)) != nil
 	}
-	isRead := func(object map[string]any, name string) bool {
-		member, _ := json.Marshal(object[name])
-		return hasZeroField(reflect.TypeFor[V](), name, member, map[reflect.Type]bool{}) || readsMember(object, name, isRefused)
-	}
-	if !hasAllMembers(knownMembers, storedMembers, isRead) {
+	if !hasAllMembers(knownMembers, storedMembers, isRefused) {
 		return value, errors.New("the value has a field or an element that its type lacks")
 	}
 	return value, nil
 }
 
 // hasAllMembers reports whether known has each member and element of stored, other than zero values that the type omits.
-// isRead reports whether the type reads a scalar member that known lacks.
-func hasAllMembers(known, stored any, isRead func(object map[string]any, name string) bool) bool {
+// isRefused reports whether the type fails to decode the whole stored value as it is then.
+func hasAllMembers(known, stored any, isRefused func() bool) bool {
 	switch stored := stored.(type) {
 	case map[string]any:
 		members, _ := known.(map[string]any)
@@ -76,10 +70,9 @@ func hasAllMembers(known, stored any, isRead func(object map[string]any, name st
 			if knownMember == nil {
 				knownMember = findMember(members, name)
 			}
-			isKnown := hasAllMembers(knownMember, member, isRead)
-			switch member.(type) {
-			case string, json.Number, bool:
-				isKnown = isKnown || isRead(stored, name) // It may be an omitted zero, such as a time, or have a former name.
+			isKnown := hasAllMembers(knownMember, member, isRefused)
+			if _, isText := member.(string); isText && !isKnown {
+				isKnown = readsMember(stored, name, isRefused) // It may be the text of an omitted zero, such as a time.
 			}
 			if !isKnown {
 				return false
@@ -88,36 +81,12 @@ func hasAllMembers(known, stored any, isRead func(object map[string]any, name st
 		return true
 	case []any:
 		elements, _ := known.([]any)
-		return slices.EqualFunc(elements, stored, func(known, stored any) bool { return hasAllMembers(known, stored, isRead) })
+		return slices.EqualFunc(elements, stored, func(known, stored any) bool { return hasAllMembers(known, stored, isRefused) })
 	}
 	return known != nil || slices.Contains([]any{nil, false, json.Number("0"), ""}, stored)
 }
 
-// hasZeroField reports whether t has a field called name, at any depth, whose zero value encodes as member.
-func hasZeroField(t reflect.Type, name string, member []byte, visited map[reflect.Type]bool) bool {
-	if visited[t] {
-		return false
-	}
-	switch visited[t] = true; t.Kind() {
-	case reflect.Pointer, reflect.Slice, reflect.Array, reflect.Map:
-		return hasZeroField(t.Elem(), name, member, visited)
-	case reflect.Struct:
-		return slices.ContainsFunc(reflect.VisibleFields(t), func(field reflect.StructField) bool {
-			if tag, _, _ := strings.Cut(field.Tag.Get("json"), ","); strings.EqualFold(cmp.Or(tag, field.Name), name) {
-				zero, _ := json.Marshal(reflect.New(field.Type).Interface())
-				if bytes.Equal(zero, member) {
-					return true
-				}
-			}
-			return hasZeroField(field.Type, name, member, visited)
-		})
-	default:
-		return false
-	}
-}
-
 // readsMember reports whether the type refuses an array in place of a member, and does not just refuse every array.
-// isRefused reports whether the type fails to decode the whole stored value as it is then.
 func readsMember(object map[string]any, name string, isRefused func() bool) bool {
 	member, array, unknownName := object[name], []any{true}, name+"\x00"
 	refusesMember := func(name string, value any) bool {

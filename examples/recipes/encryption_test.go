@@ -96,6 +96,39 @@ func (e *renamedEndpoint) UnmarshalJSON(data []byte) error {
 	return err
 }
 
+// state is an enumeration whose zero value has a text.
+type state bool
+
+func (s state) MarshalText() ([]byte, error) {
+	if s {
+		return []byte("enabled"), nil
+	}
+	return []byte("disabled"), nil
+}
+
+func (s *state) UnmarshalText(text []byte) error {
+	*s = string(text) == "enabled"
+	return nil
+}
+
+// integration has a field State, which its Endpoint lacks.
+type integration struct {
+	State    state
+	Endpoint endpoint
+}
+
+// portLimits decodes through a map with integer keys, and keeps only port 80.
+type portLimits struct {
+	HTTP int `json:"80"`
+}
+
+func (l *portLimits) UnmarshalJSON(data []byte) error {
+	var limits map[int]int
+	err := json.Unmarshal(data, &limits)
+	l.HTTP = limits[80]
+	return err
+}
+
 func newKeys(t *testing.T) map[byte]cipher.AEAD {
 	block, err := aes.NewCipher(make([]byte, 32))
 	if err != nil {
@@ -124,16 +157,16 @@ func TestEncryptingCodecReadsMembersThatDecoderReads(t *testing.T) {
 		stored    string
 		isRefused bool
 	}{
-		{decodeAs[mapSession], `{"Host":"h","Seen":"0001-01-01T00:00:00Z"}`, false},
 		{decodeAs[mapSession], `{"Seen":"0001-01-01T00:00:00Z","ClientKey":"k"}`, true},
-		{decodeAs[timeOptions], `{"Seen":"0001-01-01T00:00:00Z"}`, false},
 		{decodeAs[timeOptions], `{"Revoked":"2027-01-01T00:00:00Z"}`, true},
-		{decodeAs[renamedEndpoint], `{"Server":"h","ServerPort":1}`, false},
 		{decodeAs[renamedEndpoint], `{"Host":"h","Server":"h"}`, false},
 		{decodeAs[renamedEndpoint], `{"Server":"h","ClientPort":1}`, true},
 		{decodeAs[renamedEndpoint], `{"Server":"h","IsSecure":true}`, true},
-		{decodeAs[map[string][]*mapSession], `{"a":[{"Seen":"0001-01-01T00:00:00Z"}]}`, false},
 		{decodeAs[mapSession], `{"Revoked":"0001-01-01T00:00:00Z"}`, true},
+		{decodeAs[integration], `{"State":"enabled","Endpoint":{"Port":443}}`, false},
+		{decodeAs[integration], `{"State":"enabled","Endpoint":{"Port":443,"State":"disabled"}}`, true},
+		{decodeAs[portLimits], `{"80":5}`, false},
+		{decodeAs[portLimits], `{"80":5,"443":7}`, true},
 	} {
 		if err := test.decode(t, test.stored); (err != nil) != test.isRefused {
 			t.Errorf("index=%d stored=%s err=%v, expected isRefused=%t", index, test.stored, err, test.isRefused)
@@ -141,10 +174,42 @@ func TestEncryptingCodecReadsMembersThatDecoderReads(t *testing.T) {
 	}
 }
 
-func TestEncryptingCodecReadsFormerNameThroughMap(t *testing.T) {
-	expectation := knownbug.ExpectFailure(t, "cipher-recipe-refuses-earlier-records")
-	if err := decodeAs[mapSession](t, `{"Server":"h"}`); err != nil {
-		expectation.Errorf("err=%v, expected that Server is read as Host", err)
+func TestEncryptingCodecReadsEarlierRecords(t *testing.T) {
+	for name, test := range map[string]struct {
+		decode func(*testing.T, string) error
+		stored string
+	}{
+		"zero through map of texts": {decodeAs[mapSession], `{"Host":"h","Seen":"0001-01-01T00:00:00Z"}`},
+		"zero through map of times": {decodeAs[timeOptions], `{"Seen":"0001-01-01T00:00:00Z"}`},
+		"zero through nested map":   {decodeAs[map[string][]*mapSession], `{"a":[{"Seen":"0001-01-01T00:00:00Z"}]}`},
+		"former name of number":     {decodeAs[renamedEndpoint], `{"Server":"h","ServerPort":1}`},
+		"former name through map":   {decodeAs[mapSession], `{"Server":"h"}`},
+	} {
+		t.Run(name, func(t *testing.T) {
+			expectation := knownbug.ExpectFailure(t, "cipher-recipe-refuses-earlier-records")
+			if err := test.decode(t, test.stored); err != nil {
+				expectation.Errorf("stored=%s err=%v, expected no error", test.stored, err)
+			}
+		})
+	}
+}
+
+// portNames decodes texts through a map with integer keys, and keeps only port 80.
+type portNames struct {
+	HTTP string `json:"80"`
+}
+
+func (n *portNames) UnmarshalJSON(data []byte) error {
+	var names map[int]string
+	err := json.Unmarshal(data, &names)
+	n.HTTP = names[80]
+	return err
+}
+
+func TestEncryptingCodecRefusesTextThroughIntegerMap(t *testing.T) {
+	expectation := knownbug.ExpectFailure(t, "cipher-recipe-drops-member-of-typed-map")
+	if err := decodeAs[portNames](t, `{"80":"a","443":"b"}`); err == nil {
+		expectation.Errorf("err=nil, expected a refusal of the member 443")
 	}
 }
 
