@@ -44,6 +44,7 @@ An erasure or a deletion of the tenant still frees its keys at once: it is the c
 ## What is open
 
 Version 0.5 stores the mark nowhere, and drops it when it changes the catalog. Until this version acquires or renews a lease of that table, or imports an export with the mark, nothing but its shape tells it from another table.
+Before finalization a running instance checks the catalog once a minute, so an earlier renewal does not restore the mark. An independent test found that.
 The case without any mark in `TestImportDoesNotShortenLeaseOfImportedTable` is expected to fail.
 
 ## A related lead, refuted
