@@ -10,15 +10,25 @@
 
 Each figure is one run of 35 to 45 s on a loaded machine.
 
-**The rule.** A queue keeps itself alive under load, so all its members must really conflict. Two scans from one start, which each write a key that they have passed, always do.
-Reverse scans that stop early share only their end, and the queue is named by the start. They therefore take turns only on a whole prefix.
+**The rule.** A queue keeps itself alive under load, so its members must really conflict. Two complete scans from one start, which each write in their range, always do.
+A scan that its `Limit` has stopped need not. It takes a turn only on a whole prefix, and only after a conflict of its own.
+
+**A wrong guess.** At first, every forward scan and every reverse scan of a prefix could join a queue on seeing it. A second test found three regressions once tables used it. Raw keys had had them all along:
+
+| Symptom | Cause | Fix |
+| --- | --- | --- |
+| The producer at one end of a table waited behind the consumers of the other: a median of 1,583 ms against 119 | The queue is named by the start alone | The conflict of its own |
+| Seeks with `Start` and `Limit` made half of their commits | Each queue reached to the end of the prefix, and so included the writers of all later keys | The whole prefix |
+| After one conflict, a closure that scans a range and reads one of its keys ran 202 times. With values above 4 KiB it timed out, ahead of its whole queue | The stale read counted under the range's start, so each run reused the read of the key itself | No read inside a range with a conflict is reused |
+
+While the consumers of a prefix take turns, the point writers of that prefix still pass through their queue. Six consumers cost 90 such writers a third of their commits, in one run before these fixes.
 
 **Rejected.** Ending a queue after a period without conflicts. Its turns prevent the conflicts, so it cannot observe any.
 
-**Cost.** In peer mode, a closure that scans a table and writes in the scanned part makes one more call to the owner, as those on raw keys did.
+**Cost.** In peer mode, a closure that scans all of a table's range and writes in it makes one more call to the owner, as those on raw keys did.
 [Scans of an index](bug-index-scan-writers-collapse.md) still get no turns.
 
 In store-only mode, 300 closures that read `GetTotals` and insert a record whose key depends on the total took 3 to 23 s in 24 runs in virtual time, against 1 s with peers. Before, 163 timed out.
 Their write to another partition varies from run to run, which is [a case that stays slow](bug-hot-record-collapses.md). The test has that workload only with peers.
 
-**Tests.** `TestWritersThatScanOneTableAllCommit` had 59 to 199 failed calls of 300. Three cases of `TestScanTakesTurnOnlyIfItsWritersConflict` failed.
+**Tests.** `TestWritersThatScanOneTableAllCommit` had 59 to 199 failed calls of 300. Four cases of `TestScanTakesTurnOnlyIfItsWritersConflict` failed, as did `TestRunInTurnReusesNoStaleReadOfItsRange` and `TestScanOfOtherEndTakesNoTurn`.

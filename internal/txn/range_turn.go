@@ -23,6 +23,8 @@ type rewrittenRange struct {
 	extent head.Extent
 	// newest is the latest version that the scan has returned, with the start of the range as its key.
 	newest tree.Entry
+	// isPartial means that the scan has read only one end of the range. It need not conflict with the others in the queue, which may use the other end.
+	isPartial bool
 }
 
 // listRewrittenRanges returns the ranges of t that can have turns. They do not overlap.
@@ -40,13 +42,13 @@ func (t *Transaction) listRewrittenRanges() (ranges []rewrittenRange) {
 				writeCount, writesPassedKey = writeCount+1, writesPassedKey || passed.ContainsKey(key)
 			}
 		}
-		// Scans that share only a start which they do not reach need not conflict.
-		mayShareQueue := passed.Start == keys.Start || keys == keyrange.ForPrefix(keys.Start)
-		if !writesPassedKey || !mayShareQueue || writeCount > policy.MaxTurnRangeWriteCount || !t.call.partitions.Turns.SupportsRange(keys) {
+		// The queue includes all of keys, so that of a seek would hold up the writers of keys that it never reaches.
+		isSeek := passed != keys && keys != keyrange.ForPrefix(keys.Start)
+		if !writesPassedKey || isSeek || writeCount > policy.MaxTurnRangeWriteCount || !t.call.partitions.Turns.SupportsRange(keys) {
 			continue
 		}
 		count := min(cmp.Or(result.scan.Limit, policy.MaxTurnRangeCount), policy.MaxTurnRangeCount)
-		ranges = append(ranges, rewrittenRange{head.Extent{Keys: keys, Count: count, Reverse: result.scan.Reverse}, findNewestVersion(result.entries, keys.Start)})
+		ranges = append(ranges, rewrittenRange{head.Extent{Keys: keys, Count: count, Reverse: result.scan.Reverse}, findNewestVersion(result.entries, keys.Start), passed != keys})
 	}
 	return ranges
 }
@@ -75,10 +77,11 @@ func findNewestVersion(entries []tree.Entry, key string) (newest tree.Entry) {
 }
 
 // recordRewrittenRanges follows the run t. For a run without a turn, it finds out on which of its ranges other closures take turns.
+// A partial scan joins them only after a conflict of its own.
 func (c *call) recordRewrittenRanges(ctx context.Context, t *Transaction) {
 	c.queue.ranges = t.listRewrittenRanges()
 	for _, r := range c.queue.ranges {
-		if start := r.extent.Keys.Start; !t.turn.isGranted() && !t.hasIntents && c.partitions.Turns.HasRangeTurns(ctx, start) {
+		if start := r.extent.Keys.Start; !r.isPartial && !t.turn.isGranted() && !t.hasIntents && c.partitions.Turns.HasRangeTurns(ctx, start) {
 			t.keysWithTurns = append(t.keysWithTurns, start)
 		}
 	}

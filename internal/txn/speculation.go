@@ -128,7 +128,10 @@ func (c *call) collectKnownRanges() (known []rangeResult) {
 	for _, result := range t.rangeResults {
 		keys := result.scan.Keys
 		mayChange := slices.ContainsFunc(t.readEntries, func(entry tree.Entry) bool { return keys.ContainsKey(entry.Key) && c.mayChangeSoon(entry) }) ||
-			slices.ContainsFunc(slices.Collect(maps.Keys(c.queue.staleCounts)), keys.ContainsKey)
+			slices.ContainsFunc(slices.Collect(maps.Keys(c.queue.staleCounts)), keys.ContainsKey) ||
+			slices.ContainsFunc(c.queue.ranges, func(r rewrittenRange) bool {
+				return c.queue.staleCounts[r.extent.Keys.Start] > 0 && r.extent.Keys.OverlapsRange(keys)
+			})
 		for _, covering := range t.getReads() {
 			if covering.Keys = covering.Keys.IntersectRange(keys); !covering.Keys.IsEmpty() {
 				result.reads, mayChange = append(result.reads, covering), mayChange || covering.IsChained
@@ -172,7 +175,7 @@ func (c *call) checkKnownCondition(t *Transaction) error {
 
 // mayChangeSoon reports whether other transactions are probably writing the key of entry, which the last run has read.
 func (c *call) mayChangeSoon(entry tree.Entry) bool {
-	return c.queue.staleCounts[entry.Key] > 0 || c.isKeyContended(entry.Key) || c.isRecentRewrite(&entry) || slices.Contains(c.queue.lastRun.keysWithTurns, entry.Key)
+	return c.queue.staleCounts[entry.Key] > 0 || c.queue.staleCounts[c.queue.getQueueKey(entry.Key)] > 0 || c.isKeyContended(entry.Key) || c.isRecentRewrite(&entry) || slices.Contains(c.queue.lastRun.keysWithTurns, entry.Key)
 }
 
 // isFailureUnconfirmed reports whether readErr, which has ended t, may be due to a revision from before the call.

@@ -130,6 +130,7 @@ func TestScanTakesTurnOnlyIfItsWritersConflict(t *testing.T) {
 		"beyond the first entry":       {ledger.Query{Prefix: "a/", Limit: 1}, "a/3", false},
 		"after the last entry":         {ledger.Query{Prefix: "a/", Limit: 1, Reverse: true}, "a/3", true},
 		"beyond the last entry":        {ledger.Query{Prefix: "a/", Limit: 1, Reverse: true}, "a/1", false},
+		"at the entry after a key":     {ledger.Query{Prefix: "a/", Start: "a/1", Limit: 1}, "a/2", false},
 		"after the entry before a key": {ledger.Query{Prefix: "a/", End: "a/4", Limit: 1, Reverse: true}, "a/3", false},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -149,6 +150,51 @@ func TestScanTakesTurnOnlyIfItsWritersConflict(t *testing.T) {
 			})
 		})
 	}
+}
+
+// The first run loses to one put of a/2. The second has to read that key again, although the conflict counts under the start of the range.
+func TestRunInTurnReusesNoStaleReadOfItsRange(t *testing.T) {
+	for name, readAgain := range map[string]closure{
+		"key":   func(tx *ledger.Tx) error { _, err := tx.GetValue("a/2"); return err },
+		"range": func(tx *ledger.Tx) error { _, err := tx.GetRange(ledger.Query{Start: "a/2", End: "b"}); return err },
+	} {
+		t.Run(name, func(t *testing.T) {
+			runScenario(t, nil, func(c *cluster) {
+				c.operator.commitValues("a/2=0")
+				runCount := 0
+				c.openInstance().commitTransaction(joinClosures(insertCount("a/1"), readAgain, func(*ledger.Tx) error {
+					if runCount++; runCount == 1 {
+						c.operator.commitValues("a/2=1")
+					}
+					return nil
+				}))
+				requireEqual(c.t, "runCount", runCount, 2)
+			})
+		})
+	}
+}
+
+// A consumer of the first key has just taken a turn. The producer at the other end has no conflict.
+func TestScanOfOtherEndTakesNoTurn(t *testing.T) {
+	runScenario(t, nil, func(c *cluster) {
+		c.operator.commitValues("a/1=0", "a/2=0", "a/3=0")
+		writer, runCount := c.openInstance(), 0
+		writer.commitTransaction(func(tx *ledger.Tx) error {
+			_, err := tx.GetRange(ledger.Query{Prefix: "a/", Limit: 1})
+			if tx.DeleteValue("a/1"); runCount == 0 {
+				c.operator.commitValues("a/1=1")
+			}
+			runCount++
+			return err
+		})
+		requireEqual(c.t, "turnCount", writer.getCounter("attempts:chained"), 1)
+		writer.commitTransaction(func(tx *ledger.Tx) error {
+			_, err := tx.GetRange(ledger.Query{Prefix: "a/", Limit: 1, Reverse: true})
+			tx.InsertValue("a/4", nil)
+			return err
+		})
+		requireEqual(c.t, "turnCount", writer.getCounter("attempts:chained"), 1)
+	})
 }
 
 // The first call fails on a key outside the range, after the second has read its insert. It then inserts nothing.
