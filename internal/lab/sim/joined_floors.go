@@ -30,13 +30,22 @@ func (s *simulation) hasJoinedFloor(keys keyrange.Range, timestamp uint64) bool 
 				continue
 			}
 			object, _ := s.store.GetObject(ctx, info.Name, objectstore.NoETag) // An empty body does not decode.
-			if h, err := head.DecodeAnyHead(object.Body); err == nil && h.Keys.OverlapsRange(keys) && slices.ContainsFunc(h.HistoryFloors, func(floor head.HistoryFloor) bool {
-				return floor.Removal == head.RemovalJoined && floor.Timestamp > timestamp && floor.OverlapsRange(keys)
-			}) {
+			if encodesJoinedFloor(object.Body, keys, timestamp) {
 				return true
 			}
 		}
 		token = page.NextToken
 	}
 	return false
+}
+
+// encodesJoinedFloor is hasJoinedFloor for the head in body, and for the children of its splits, which may have no object yet.
+func encodesJoinedFloor(body []byte, keys keyrange.Range, timestamp uint64) bool {
+	h, err := head.DecodeAnyHead(body)
+	if err != nil {
+		return false
+	}
+	return h.Keys.OverlapsRange(keys) && slices.ContainsFunc(h.HistoryFloors, func(floor head.HistoryFloor) bool {
+		return floor.Removal == head.RemovalJoined && floor.Timestamp > timestamp && floor.OverlapsRange(keys)
+	}) || slices.ContainsFunc(h.Links, func(link head.Link) bool { return encodesJoinedFloor([]byte(link.InitialState), keys, timestamp) })
 }
