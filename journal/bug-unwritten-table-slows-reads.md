@@ -9,9 +9,10 @@
 
 **Fix.** It accepts a lease if its read does. That is as strong as the read itself, and the median is 0.3 ms.
 A closure accepts any load that its instance has begun since the start of the call, which is a catalog that was current during the call. The hot record then had 1,358 commits per second, and 550 in store-only mode, in one run each on a busy machine.
+That alone gave [a wrong answer](bug-run-trusts-absent-table.md), so a transaction now also validates the catalog, which has lowered these rates.
 
 **Rejected.** Trusting a cached catalog that lacks the table. A registration raises no fence, so a program with another key type would take the table for empty for good.
 
-**Open.** Without leases, the read takes two round trips instead of one. Loading the catalog beside the keys would save the time, but not the GET.
+**Open.** Without leases, the read takes two round trips instead of one, and a read transaction up to three. Loading the catalog beside the keys would save the time, but not the GET.
 
 **Tests.** `TestReadOfUnwrittenTableUsesLeaseAndChecksKeyType` and `TestRepeatedRunOnUnwrittenTableLoadsNoCatalog` fail without the fix. `TestReadOfUnwrittenTableTakesOneRoundTrip` is expected to fail.

@@ -26,6 +26,7 @@ Virtual time at 50 ms per request, as first call of an instance / second call. T
 A scan and a history cannot start again once they have yielded, and other tables of a group raise the same fence. They therefore declare none, and read the catalog if they are empty. A feed reads it at its start.
 
 **Registration.** A read leaves an absent table absent. `BuildIndex` and `DropIndex` register one only if the list of dropped tables is complete and lacks it. Without that exception, an older release that writes first would create a new table without the index that was just built.
+A transaction that has read a key of an absent table [validates the catalog](bug-run-trusts-absent-table.md).
 A transaction that has read an index of an absent table depends on the catalog. Its write therefore registers the table after the run and repeats it, so that it cannot wait for its own lock.
 
 **Wrong guesses.** An untyped collection decoded any tuple, so its keys proved nothing until it compared their types. A history has an entry for a trimmed range under any key, which is no proof either.

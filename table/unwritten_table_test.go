@@ -1,6 +1,7 @@
 package table_test
 
 import (
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -75,5 +76,66 @@ func TestRepeatedRunOnUnwrittenTableLoadsNoCatalog(t *testing.T) {
 		}
 		requireResult(commitWrites(t, other, func(tx *ledger.Tx) { table.NewTable[int, string]("overrides").InsertRecord(tx, 1, "") }))(t)
 		requireError(t, getError(db.RunTransaction(t.Context(), func(tx *ledger.Tx) error { return getError(overrides.GetRecords(tx, "acme")) })), table.ErrSchemaMismatch)
+	})
+}
+
+// The other commit registers the table with another key type and writes billing, so no run may return with only the second change.
+func TestRunOnUnwrittenTableDetectsRegistrationWithOtherKeyType(t *testing.T) {
+	for _, kind := range []string{"repeated", "write", "error", "no_write", "read_transaction"} {
+		t.Run(kind, func(t *testing.T) {
+			runDeployment(t, 1, func(t *testing.T, d deployment) {
+				db, other, suspensions := d.openDatabase(), d.openDatabase(), table.NewTable[string, string]("suspensions")
+				suspendAccount := sync.OnceFunc(func() {
+					requireResult(commitWrites(t, other, func(tx *ledger.Tx) {
+						table.NewTable[int, string]("suspensions").InsertRecord(tx, 1, "")
+						tx.PutValue("billing", []byte("suspended"))
+					}))(t)
+				})
+				// The first load of the catalog would also fetch the head of billing.
+				requireError(t, getError(suspensions.LoadRecord(t.Context(), db, "acme")), ledger.ErrNotFound)
+				readBoth := func(tx ledger.Reader) error {
+					if _, err := suspensions.GetRecords(tx, "acme"); err != nil {
+						return err
+					}
+					if kind != "repeated" {
+						suspendAccount()
+					}
+					_, err := tx.GetEntries("billing")
+					suspendAccount()
+					return err
+				}
+				var err error
+				if kind == "read_transaction" {
+					err = db.RunReadTransaction(t.Context(), func(tx *ledger.ReadTx) error { return readBoth(tx) })
+				} else {
+					_, err = db.RunTransaction(t.Context(), func(tx *ledger.Tx) error {
+						if err := readBoth(tx); err != nil || kind == "no_write" {
+							return err
+						}
+						if kind == "error" {
+							return ledger.ErrNotFound
+						}
+						tx.PutValue("billing", nil)
+						return nil
+					})
+				}
+				requireError(t, err, table.ErrSchemaMismatch)
+			})
+		})
+	}
+}
+
+func TestFirstWriteAfterReadOfUnwrittenTableRunsOnce(t *testing.T) {
+	runDeployment(t, 1, func(t *testing.T, d deployment) {
+		overrides, runCount := table.NewTable[string, string]("overrides"), 0
+		requireResult(d.openDatabase().RunTransaction(t.Context(), func(tx *ledger.Tx) error {
+			runCount++
+			_, err := overrides.GetRecords(tx, "acme")
+			overrides.PutRecord(tx, "acme", "")
+			return err
+		}))(t)
+		if runCount != 1 {
+			t.Errorf("runCount=%d, expected 1", runCount)
+		}
 	})
 }

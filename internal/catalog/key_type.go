@@ -11,7 +11,7 @@ import (
 
 // A table can be dropped and created again with another key type, while programs with the former declaration are running.
 // Every call therefore has one of three proofs of its key type:
-//   - CheckKeyType has accepted a catalog that was current during the call.
+//   - CheckKeyType has accepted a catalog that was current during the call. If that lacks the table, a transaction also validates the catalog.
 //   - It has accepted the cached catalog, and no head that the call uses has the fence that a later drop raises.
 //   - The call has decoded a stored key. That spares most reads of a new instance the catalog.
 

@@ -45,6 +45,9 @@ type RunState struct {
 	// currentCatalog and indexedPrefixes cache the reads of LoadStoredTable and requireIndexedValue.
 	currentCatalog  *catalog.Catalog
 	indexedPrefixes map[string]bool
+	// absentTables are those that a read-write run has taken for unregistered. validatedCatalog is the result of readCatalogOnce.
+	absentTables     []*catalog.TableDeclaration
+	validatedCatalog *catalog.Catalog
 
 	// isApplicationWrite lets the run register the tables that it writes. A job finds its tables registered, unless they have been dropped.
 	isApplicationWrite bool
@@ -100,10 +103,16 @@ func (s *RunState) FinishRun(err error) error {
 	case s.failure != nil && !errors.Is(err, s.failure):
 		return s.failure
 	case err != nil:
+		// The closure's error may follow from an absent record. The transaction itself reports a failed read.
+		if mismatch := s.checkAbsentTables(false); errors.Is(mismatch, catalog.ErrSchemaMismatch) {
+			return mismatch
+		}
 		return err
 	}
-	s.writeFailure = s.finishWrites()
-	return s.writeFailure
+	if s.writeFailure = s.finishWrites(); s.writeFailure != nil {
+		return s.writeFailure
+	}
+	return s.checkAbsentTables(true)
 }
 
 // ExplainFailure implements engine.Extension.

@@ -88,6 +88,9 @@ func (t *Transaction) RequireCommitAfter(timestamp uint64) {
 	t.minTimestamp = max(t.minTimestamp, timestamp+1)
 }
 
+// IsFirstRun reports whether no earlier run of the call can have left a lock.
+func (t *Transaction) IsFirstRun() bool { return t.isFirstRun }
+
 // SetResult sets the value of the idempotency record.
 func (t *Transaction) SetResult(result string) { t.result = result }
 
