@@ -31,4 +31,13 @@ A member that notices the change 2 s after the references has timestamps ahead o
 prolonged transition, so without it its commit could get a lower timestamp than an acknowledged one. That is by reasoning, and no test shows it. References would have to report ended transitions, which version 0.5 ignores.
 Even then, a sample, the transition and the step add up to 6 s. Only a time that never moves back can meet the target at every step.
 
+## A delay that does not end
+
+**Open, and not traced.** In two of three steps back in [the fifth full-size run](full-load-of-version-0.6.md#the-fifth-run), the median `publish` stayed at 510 ms and at 1,200 to 1,340 ms, against 145.
+It lasted until the planned restart of all instances, after 12 and 24 s. In the second, it had also lasted for the 10 s between the steps. No call failed, and no answer was wrong.
+
+The delay is nearly constant, so it fits a transition that is renewed, and not timestamps in the future, whose wait would shrink. The five members whose log I read had selected the right time within a second of the step.
+Two guesses, neither tested: a reference keeps using its former time, or the references prolong each other's transitions, because each counts the remaining time from the arrival of a reply.
+One machine had lost 65% of its CPU time. The reports do not name the references, and the expected failure shows only the bounded delay above.
+
 **Tests.** `TestCommitsOfLargeFleetWaitUnderFiveSecondsAfterClockStep` and `TestTransitionOutlastsSamplesOfEarlierVersion`. `TestCommitsRecoverWithinFiveSecondsAfterClocksStepBack` is the expected failure.

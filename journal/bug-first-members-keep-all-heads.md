@@ -2,6 +2,8 @@
 
 **Found by** the [fourth full-size run](full-load-of-version-0.6.md#the-fourth-run). In three of five starts on a used database, one instance reached 301 to 369 MiB, against a limit of 256.
 
+[The fifth run](full-load-of-version-0.6.md#the-fifth-run) confirmed the cause and the fix at full size.
+
 **How it showed.** The benchmark reports each process's highest resident set, so the peak had no time. The counters of the warm-up separate the starts:
 
 | Start | Largest instance, MiB | Publishes that failed in the first second, of 193 | Heads moved for load in the first 4 s |
@@ -25,7 +27,7 @@ Without load, nothing moved when the other members joined: the removal of idle u
 On one overloaded machine, `fleet --scale 0.1 --instances 30 --phase 5s,grow,load=0.001 --phase 10s` assigned 16 and 17 heads to its first three members in two runs, and 2 in one run with the fix.
 It answered 66% and 45% of the publishes, and 87% with the fix.
 
-**Not shown.** No run on one machine exceeded 250 MiB, so only a full-size start can show that the peak is gone. The largest local heaps had 113 to 126 MiB, about two thirds of it decoded nodes, beside 35 MiB of stacks.
+**On one machine,** no run exceeded 250 MiB. The largest local heaps had 113 to 126 MiB, about two thirds of it decoded nodes, beside 35 MiB of stacks.
 A node in flight counts as at most 256 KiB, but needs its body, its payload and its entries. Deeper trees and 600 peers probably add the rest.
 
 The 288 MiB after the restart of all instances under load has another cause: the dead members stay in the roster, so the quorum has hundreds of members. That instance was one cold owner and replica with 2,700 node fetches.

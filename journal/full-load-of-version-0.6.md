@@ -137,3 +137,28 @@ Its median and its CPU time per operation were within the range of the earlier c
 
 **Questions.** Does the final code of this version keep the steady state and the faults' figures at full size? Which allocation takes an instance above 256 MiB when all instances start on a loaded database, and has its fix held?
 Do the flapping members and the loss of a storage node, which last ran at `d717700d`, still pass? One machine cannot hold 600 instances or 2 billion records, and the models have passed wrongly before.
+
+The same sizes at `a75b7d12`, in format 4, on the quietest hosts so far: a mean of 3 to 4% stolen. No run had a violation, and every final check was complete. [The manual](../docs/performance.md#full-load) has the figures.
+
+| Question | Answer |
+| --- | --- |
+| The steady state | `publish` p99 237, 243, 252 and 261 in four starts. Nothing since the fourth run aimed at it, so I credit the hosts again |
+| The cuts, pauses, flaps, a slower store, a lost storage node, an empty database | Met |
+| A new bucket's limit | Lookups now reach 99.1%. Listings and history reads still miss |
+| Clock steps | **Missed in two of three runs,** by [a delay that did not end](bug-clock-step-delays-commits.md#a-delay-that-does-not-end). The fourth run had only one such step |
+| Restart of all instances | 19 and 13 s, and 14 s without `1a477fb7`. In the first, about 100 polls per second failed for eight more seconds, which fits one slow instance. One restart had 287 MiB; that stays open |
+
+**Memory at a start.** [The first members of a new fleet had inherited all heads](bug-first-members-keep-all-heads.md). Each of these starts followed the previous fleet's end within seconds:
+
+| Code | Starts | Publishes that failed in the first 3 s | Heads moved for load in the first 4 s | Largest instance, MiB |
+| --- | --- | --- | --- | --- |
+| With `1a477fb7` | 4 | 0 | 0 | 234 to 236 |
+| The same, in the run that later lost a storage node | 1 | 30 | 0 | 260, at an unknown time |
+| Without it | 1 | 1,117 | 15 | 303 |
+
+| Phase of the first steady window | Limit | Typical | Slowest 1% |
+| --- | --- | --- | --- |
+| `publish` | 100 / 152: two round trips | 140 | 237 |
+| `poll` | 50 / 79: one round trip | 73 | 138 |
+
+Both are within twice the limit. I did not attribute this run's time again, because nothing on their paths has changed since the fourth run.
