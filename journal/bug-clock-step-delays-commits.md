@@ -33,11 +33,19 @@ Even then, a sample, the transition and the step add up to 6 s. Only a time that
 
 ## A delay that does not end
 
-**Open, and not traced.** In two of three steps back in [the fifth full-size run](full-load-of-version-0.6.md#the-fifth-run), the median `publish` stayed at 510 ms and at 1,200 to 1,340 ms, against 145.
+**Open.** In two of three steps back in [the fifth full-size run](full-load-of-version-0.6.md#the-fifth-run), the median `publish` stayed at 510 ms and at 1,200 to 1,340 ms, against 145.
 It lasted until the planned restart of all instances, after 12 and 24 s. In the second, it had also lasted for the 10 s between the steps. No call failed, and no answer was wrong.
 
 The delay is nearly constant, so it fits a transition that is renewed, and not timestamps in the future, whose wait would shrink. The five members whose log I read had selected the right time within a second of the step.
-Two guesses, neither tested: a reference keeps using its former time, or the references prolong each other's transitions, because each counts the remaining time from the arrival of a reply.
-One machine had lost 65% of its CPU time. The reports do not name the references, and the expected failure shows only the bounded delay above.
 
-**Tests.** `TestCommitsOfLargeFleetWaitUnderFiveSecondsAfterClockStep` and `TestTransitionOutlastsSamplesOfEarlierVersion`. `TestCommitsRecoverWithinFiveSecondsAfterClocksStepBack` is the expected failure.
+**Cause, reproduced in a unit test.** An estimate has one transition: the bounds of all origins that members may use, and one end. Any difference above 4 ms postpones that end, and so keeps the bounds of the large step too.
+With one reference that uses a time 10 ms off, the wait after a step of 1 s lasted to the end of the test, 30 s later. Without that error it ends within 8 s. The real machines' clocks differed by 20 ms, and one had lost 65% of its CPU time.
+Their reports do not name the references, so it is an inference that this is what happened there.
+
+| Option | Verdict |
+| --- | --- |
+| Each origin has its own end | It ends the renewal within one member. But a `Reading` has one end for all origins, so the references would still renew each other's |
+| The same, and a `Reading` reports the end of its farthest origin | Not built. A member that joins between two large steps would stop waiting for the second too early, which can misorder timestamps |
+| A reference's own error forms a second transition, which no `Reading` passes on, because every member sees it directly | Not built, and the most promising. It changes the rule that orders timestamps, so it needs the simulation's clock faults and a run at full size |
+
+**Tests.** `TestCommitsOfLargeFleetWaitUnderFiveSecondsAfterClockStep` and `TestTransitionOutlastsSamplesOfEarlierVersion`. `TestCommitsRecoverWithinFiveSecondsAfterClocksStepBack` and `TestSmallErrorOfReferenceDoesNotProlongWaitForClockStep` are the expected failures.

@@ -14,6 +14,11 @@ import (
 // measureTransition returns for how long commits wait after the median of three references has stepped by step, the longest time between two samples
 // of one reference, and the time from the step to the last wait. Their clocks are 100 ms apart, so the step of any could change the median.
 func measureTransition(t *testing.T, membership Membership, step time.Duration) (waitTime, sampleInterval, recoveryTime time.Duration) {
+	return measureTransitionWithCorrection(t, membership, step, noCorrection)
+}
+
+// measureTransitionWithCorrection is measureTransition in which the first reference reports firstCorrection, in microseconds.
+func measureTransitionWithCorrection(t *testing.T, membership Membership, step time.Duration, firstCorrection int64) (waitTime, sampleInterval, recoveryTime time.Duration) {
 	synctest.Test(t, func(*testing.T) {
 		settings, startedAt := config.NewConfig(), time.Now()
 		settings.Logger = slog.New(slog.DiscardHandler)
@@ -27,10 +32,11 @@ func measureTransition(t *testing.T, membership Membership, step time.Duration) 
 				if time.Since(startedAt) > stepTime {
 					offset += step
 				}
-				fleet.RecordReading(id, time.Now(), &Reading{MachineID: id, WallTime: time.Now().Add(offset).UnixMicro(), Correction: noCorrection})
+				reading := Reading{MachineID: id, WallTime: time.Now().Add(offset).UnixMicro(), Correction: noCorrection}
 				if id == 1 {
-					sampleInterval, sampledAt = max(sampleInterval, time.Since(sampledAt)), time.Now()
+					reading.Correction, sampleInterval, sampledAt = firstCorrection, max(sampleInterval, time.Since(sampledAt)), time.Now()
 				}
+				fleet.RecordReading(id, time.Now(), &reading)
 			}
 			if lead, lag := fleet.getMargins(); max(lead, lag) > tick {
 				waitTime, recoveryTime = waitTime+tick, time.Since(startedAt)-stepTime
@@ -54,6 +60,18 @@ func TestCommitsRecoverWithinFiveSecondsAfterClocksStepBack(t *testing.T) {
 		t.Errorf("recoveryTime=%v, expected at most one sample interval, the transition of 3 s and twice the step", recoveryTime)
 	} else if recoveryTime > 5*time.Second {
 		bug.Errorf("recoveryTime=%v, expected at most 5 s", recoveryTime)
+	}
+}
+
+// The first reference is 100 ms behind the median. With a correction of 110 ms, it uses a time that is 10 ms off, as after a slow sample.
+func TestSmallErrorOfReferenceDoesNotProlongWaitForClockStep(t *testing.T) {
+	bug := knownbug.ExpectFailure(t, "clock-step-delays-commits")
+	membership := Membership{MemberCount: 600, HasOnlyCurrentMembers: true}
+	if _, _, recoveryTime := measureTransitionWithCorrection(t, membership, -time.Second, 100_000); recoveryTime > 8*time.Second {
+		t.Errorf("recoveryTime=%v without an error, expected at most 8 s", recoveryTime)
+	}
+	if _, _, recoveryTime := measureTransitionWithCorrection(t, membership, -time.Second, 110_000); recoveryTime > 8*time.Second {
+		bug.Errorf("recoveryTime=%v, expected at most 8 s", recoveryTime)
 	}
 }
 
