@@ -82,3 +82,10 @@ A purge by version 0.5 leaves no trace of the deletion, so the consumer still ge
 The head then equals that of a stream that was only exported, erased and imported, whose positions must stay valid.
 
 `TestConsumerIsRefusedAfterImportReturnsRangeThatVersion05HasErased` is the expected failure. It lowers `MaxPurgedTimestamp` to what that version stores.
+
+## Open: a copy without history
+
+A model-run test on real processes deleted both events of a raw stream, one before and one after a consumer had read the second. It restored a backup without history, and imported an earlier export. The consumer got neither the first event nor an error.
+
+The copy has no version of the stream, so it probably cannot tell that import from a first one, after which consumers must be able to continue. The copy would have to carry a fact about each deleted stream. No fix was tried.
+`TestConsumerIsRefusedAfterImportReturnsEventToCopyWithoutHistory` is the expected failure.

@@ -21,6 +21,9 @@ A scan that its `Limit` has stopped need not. It takes a turn only on a whole pr
 | Seeks with `Start` and `Limit` made half of their commits | Each queue reached to the end of the prefix, and so included the writers of all later keys | The whole prefix |
 | After one conflict, a closure that scans a range and reads one of its keys ran 202 times. With values above 4 KiB it timed out, ahead of its whole queue | The stale read counted under the range's start, so each run reused the read of the key itself | No read inside a range with a conflict is reused |
 
+The conflict of its own has a price in peer mode, because each call first sends a Commit past the queue, and one that wins fails the predicted chain. In two runs of 10 s, 300 closures that insert after the last record made
+836 and 748 commits instead of 3,693 and 3,731, and none failed. Version 0.5 made 50 in 15 s, with 167 failures. The table's 340 and 470 per second precede this change. A queue for each end would avoid both costs.
+
 While the consumers of a prefix take turns, the point writers of that prefix still pass through their queue. Six consumers cost 90 such writers a third of their commits, in one run before these fixes.
 
 **Rejected.** Ending a queue after a period without conflicts. Its turns prevent the conflicts, so it cannot observe any.

@@ -13,3 +13,5 @@
 **Open.** As in version 0.5, a line that another watcher appends between the shortened write and the restart stays joined to the partial one. Only the file's last line is repaired. `TestWatchKeepsLineAppendedBeforeRestart` is expected to fail.
 
 **Test.** All six cases of `TestWatchKeepsLineAppendedDuringRepair` fail without the fix.
+
+**A side effect.** If version 0.5 has divided its line just before the line end, both watchers write that end, which leaves an empty line. No change is lost, and `jq` accepts it. A model-run test showed that with a simulated second writer.
