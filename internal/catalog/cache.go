@@ -53,8 +53,8 @@ func GetCatalogCache(e *engine.Engine) *Cache {
 	return cache
 }
 
-// CacheCatalog returns the newer of c and the cached catalog, and caches that.
-func CacheCatalog(e *engine.Engine, c *Catalog) *Catalog {
+// cacheCatalog returns the newer of c and the cached catalog, and caches that. c must be committed: nothing replaces it with another catalog of its version.
+func cacheCatalog(e *engine.Engine, c *Catalog) *Catalog {
 	c.loadedAt, c.LoadedSequence = time.Now(), e.GetResolver().Partitions.GetSequence()
 	for cache := GetCatalogCache(e); ; {
 		cached := cache.Newest.Load()
@@ -88,11 +88,21 @@ func LoadCatalog(ctx context.Context, e *engine.Engine) (*Catalog, error) {
 	if err != nil {
 		return nil, err
 	}
-	if c = CacheCatalog(e, c); state.AsOf != nil {
+	if c = cacheCatalog(e, c); state.AsOf != nil {
 		GetCatalogCache(e).checkpoint.RaiseValue(state.AsOf.Timestamp)
 	}
 	GetCatalogCache(e).lastLoad.Store(start)
 	return c, nil
+}
+
+// ReadCatalogInRun adds the catalog to the reads of run, and returns that version.
+// It caches only that of a read transaction. A read-write run can read a predicted version or its own write, which may never commit.
+func ReadCatalogInRun(run *engine.Run) (*Catalog, error) {
+	c, err := ReadCatalog(run.Context, run.Source)
+	if err == nil && run.Transaction == nil {
+		cacheCatalog(run.Engine, c)
+	}
+	return c, err
 }
 
 // FindCatalogLoadedSince returns the cached catalog if a load has confirmed it with GETs from sequence on, or else nil.
@@ -116,7 +126,7 @@ func LoadCatalogWithLease(ctx context.Context, e *engine.Engine, options read.Op
 	if err != nil {
 		return nil, err
 	}
-	return CacheCatalog(e, c), nil
+	return cacheCatalog(e, c), nil
 }
 
 // loadCatalogForRead returns a catalog that was current during the call, and is not older than asOf, which may be nil.
@@ -193,7 +203,7 @@ func UpdateCatalog(ctx context.Context, e *engine.Engine, edit func(*Catalog) (b
 		return nil, err
 	}
 	c.Timestamp = max(c.Timestamp, commit.Timestamp)
-	CacheCatalog(e, c)
+	cacheCatalog(e, c)
 	return c, nil
 }
 

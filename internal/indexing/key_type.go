@@ -59,10 +59,9 @@ func (s *RunState) findKeyTypeCatalog(d *catalog.TableDeclaration) *catalog.Cata
 // readCatalogOnce adds the catalog to the reads of the run, and returns that version.
 func (s *RunState) readCatalogOnce() (c *catalog.Catalog, err error) {
 	if s.validatedCatalog == nil {
-		if c, err = catalog.ReadCatalog(s.Context, s.Source); err != nil {
+		if c, err = catalog.ReadCatalogInRun(s.Run); err != nil {
 			return nil, err
 		}
-		catalog.CacheCatalog(s.Engine, c)
 		s.validatedCatalog = c
 	}
 	return s.validatedCatalog, nil

@@ -225,12 +225,15 @@ func (s *RunState) bindUnregisteredIndex(d *catalog.IndexDeclaration) (*catalog.
 
 // readCatalog adds the catalog to the reads of the run, and returns the newer of that and the cached one.
 func (s *RunState) readCatalog() (*catalog.Catalog, error) {
-	c, err := catalog.ReadCatalog(s.Context, s.Source)
+	c, err := catalog.ReadCatalogInRun(s.Run)
 	if err != nil {
 		return nil, err
 	}
 	s.hasReadCatalog = true
-	return catalog.CacheCatalog(s.Engine, c), nil
+	if cached := catalog.GetCatalogCache(s.Engine).Newest.Load(); cached != nil && cached.Version >= c.Version {
+		return cached, nil
+	}
+	return c, nil
 }
 
 // mayPrecedeBackfill reports whether the run may use heads from before the end of index's backfill, or before it was versioned.
