@@ -14,7 +14,10 @@
 | 300 tables from one instance | 146 timed out | None failed; the last took 0.7 s |
 | 40 tables from each of 8 instances | 217 timed out | None failed; the last took 3.6 s |
 
-**Second fix.** One transaction still registered its new tables one after another, and with 200 tables and 100 ms per request it timed out. It now adds all its edits to the waiting ones before it commits the first.
-That takes 0.7 s in virtual time, with one commit for the tables and one for their schema versions.
+**Second fix.** A transaction records the schema versions of all its tables in one commit. One that has read the catalog, as for an index of an absent table, also registers its tables in one commit, between two runs.
+With 200 tables and 100 ms per request, that takes 0.8 s in virtual time.
 
-**Tests.** `TestConcurrentFirstWritesShareCommitsOfCatalog` and `TestTransactionRegistersItsNewTablesInOneCommit` failed before. `TestTableThatExceedsCatalogFailsNoConcurrentFirstWrite` guards the size limit.
+**Open.** Any other transaction registers its new tables one after another, and with those 200 tables it times out.
+Calling `catalog.RegisterTables` at the start of `finishWrites` made it commit in 0.7 s. That was reverted, although no fault was found in it: it shortened the set-up of an isolation test by 100 ms, which exposed [another bug](bug-split-during-burst-delays-neighbors.md).
+
+**Tests.** `TestConcurrentFirstWritesShareCommitsOfCatalog` failed before. `TestTransactionRegistersItsNewTablesInOneCommit` checks the second fix, and is expected to fail for the open case. `TestTableThatExceedsCatalogFailsNoConcurrentFirstWrite` guards the size limit.

@@ -70,3 +70,5 @@ A log of the slow PUTs, splits and moves beside the arrivals of the slow publish
 | The head split around the tenant 1.5 s after its last transaction, because the confirmation used the whole sample | Up to 200 ms for two to four commits | It needs a transaction of that tenant in the confirming window |
 
 With both, 400 of 400 runs passed. In 91 traced runs the p99 was 140 ms. The changes were not measured apart.
+
+Those runs all started the burst at the same time. [Other start times exceed the limit](bug-split-during-burst-delays-neighbors.md).

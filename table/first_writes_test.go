@@ -12,6 +12,7 @@ import (
 	"github.com/nuvola-fleet/ledger"
 	"github.com/nuvola-fleet/ledger/internal/catalog"
 	"github.com/nuvola-fleet/ledger/internal/engine"
+	"github.com/nuvola-fleet/ledger/internal/lab/knownbug"
 	"github.com/nuvola-fleet/ledger/ledgertest"
 	"github.com/nuvola-fleet/ledger/objectstore/faultstore"
 	"github.com/nuvola-fleet/ledger/table"
@@ -79,6 +80,7 @@ func TestTableThatExceedsCatalogFailsNoConcurrentFirstWrite(t *testing.T) {
 // The second transaction reads an index of an absent table, so its tables are registered between two runs.
 func TestTransactionRegistersItsNewTablesInOneCommit(t *testing.T) {
 	const tableCount, maxCatalogVersion = 200, 2 // One commit registers the tables, and one records their schema versions.
+	expectation := knownbug.ExpectFailure(t, "first-writes-queue")
 	for _, readsIndex := range []bool{false, true} {
 		synctest.Test(t, func(t *testing.T) {
 			db := openSlowInstance(t)
@@ -97,6 +99,10 @@ func TestTransactionRegistersItsNewTablesInOneCommit(t *testing.T) {
 				return err
 			})
 			t.Logf("readsIndex=%t: %v", readsIndex, time.Since(startedAt))
+			if !readsIndex && errors.Is(err, ledger.ErrRetryable) {
+				expectation.Errorf("RunTransaction: %v, expected a commit", err)
+				return
+			}
 			requireSuccess(t, err)
 			c := requireResult(catalog.LoadCatalog(t.Context(), engine.UnwrapHandle(db)))(t)
 			if len(c.Tables) != tableCount || c.Version > maxCatalogVersion {

@@ -104,22 +104,6 @@ func (s *RunState) listUnregisteredTables() (tables []*catalog.TableDeclaration)
 	return tables
 }
 
-// registerTables spares bindTable a commit of the catalog for each of several new tables.
-func (s *RunState) registerTables() error {
-	tables := s.listUnregisteredTables()
-	if s.hasReadCatalog && len(tables) > 0 { // A registration would conflict with the run's own read of the catalog, or wait for its lock.
-		s.unregisteredTables = tables
-		return engine.ErrRerun
-	}
-	if len(tables) < 2 {
-		return nil
-	}
-	if _, err := catalog.LoadCatalog(s.Context, s.Engine); err != nil {
-		return err
-	}
-	return catalog.RegisterTables(s.Context, s.Engine, s.listUnregisteredTables())
-}
-
 // getFinalEntries returns the entries that the commit gives the record of change.
 func (s *RunState) getFinalEntries(change *recordChange) ([]catalog.IndexEntry, error) {
 	if !change.hasFinalEntries {
@@ -139,8 +123,10 @@ func (s *RunState) getFinalEntries(change *recordChange) ([]catalog.IndexEntry, 
 
 // finishWrites completes the writes of the closure, from the old and the final state of each record.
 func (s *RunState) finishWrites() error {
-	if err := s.registerTables(); err != nil {
-		return err
+	if s.hasReadCatalog { // A registration would conflict with the run's own read of the catalog, or wait for its lock.
+		if s.unregisteredTables = s.listUnregisteredTables(); len(s.unregisteredTables) > 0 {
+			return engine.ErrRerun
+		}
 	}
 	var search entrySearch
 	err := s.visitOldRecords(s.changes, func(change *recordChange) error {

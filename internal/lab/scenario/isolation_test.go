@@ -14,6 +14,7 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/base/background"
 	"github.com/nuvola-fleet/ledger/internal/delivery/peer"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
+	"github.com/nuvola-fleet/ledger/internal/lab/knownbug"
 	"github.com/nuvola-fleet/ledger/objectstore"
 	"github.com/nuvola-fleet/ledger/objectstore/memstore"
 	"github.com/nuvola-fleet/ledger/table"
@@ -60,8 +61,13 @@ func (s tenantSchema) putAgents(firstID, count, size int) closure {
 // disturbance is the work of noisyOrg on its own instance.
 type disturbance func(m *member, s tenantSchema)
 
+func commitLargeTransactions(m *member, s tenantSchema) {
+	runOpenLoop([]*member{m}, time.Microsecond, 12*time.Microsecond, func(index int) closure { return s.putAgents(index*100, 100, 4000) })
+}
+
 // measureNeighbors returns the p99 latency of 100 commits per second to the other orgs, in the 5 s from the start of disturb.
-func measureNeighbors(t *testing.T, disturb disturbance) (p99 time.Duration) {
+// Those commits begin warmUp earlier.
+func measureNeighbors(t *testing.T, warmUp time.Duration, disturb disturbance) (p99 time.Duration) {
 	synctest.Test(t, func(t *testing.T) {
 		t.Cleanup(func() { time.Sleep(time.Second) }) // Uploads outlast the instances.
 		f, s := newCluster(t, slowUploads{memstore.NewStore()}).openFleet(4), newTenantSchema()
@@ -75,7 +81,7 @@ func measureNeighbors(t *testing.T, disturb disturbance) (p99 time.Duration) {
 		noisyIndex := slices.IndexFunc(f.members, func(m *member) bool { return m.getMesh().GetSelf() != owner })
 		noisy, others := f.members[noisyIndex], slices.Delete(slices.Clone(f.members), noisyIndex, noisyIndex+1)
 		noisy.commitTransaction(joinClosures(putEvent(0), s.putAgents(0, 3000, 40)))
-		runOpenLoop(others, 10*time.Millisecond, 2*time.Second, putEvent)
+		runOpenLoop(others, 10*time.Millisecond, warmUp, putEvent)
 		var group sync.WaitGroup
 		group.Go(func() { disturb(noisy, s) })
 		latencies := runOpenLoop(others, 10*time.Millisecond, 5*time.Second, putEvent)
@@ -86,12 +92,11 @@ func measureNeighbors(t *testing.T, disturb disturbance) (p99 time.Duration) {
 }
 
 func TestOneOrgRaisesP99OfItsNeighborsByHalfAtMost(t *testing.T) {
-	baseline := measureNeighbors(t, func(*member, tenantSchema) {})
+	const warmUp = 2 * time.Second
+	baseline := measureNeighbors(t, warmUp, func(*member, tenantSchema) {})
 	for name, disturb := range map[string]disturbance{
 		"largest transaction": func(m *member, s tenantSchema) { m.commitTransaction(s.putAgents(0, 4000, 4000)) },
-		"large transactions": func(m *member, s tenantSchema) {
-			runOpenLoop([]*member{m}, time.Microsecond, 12*time.Microsecond, func(index int) closure { return s.putAgents(index*100, 100, 4000) })
-		},
+		"large transactions":  commitLargeTransactions,
 		"hot key": func(m *member, s tenantSchema) {
 			runOpenLoop([]*member{m}, time.Millisecond, 4*time.Second, func(int) closure {
 				return func(tx *ledger.Tx) error {
@@ -110,9 +115,19 @@ func TestOneOrgRaisesP99OfItsNeighborsByHalfAtMost(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			if p99 := measureNeighbors(t, disturb); p99 > baseline*3/2 {
+			if p99 := measureNeighbors(t, warmUp, disturb); p99 > baseline*3/2 {
 				t.Errorf("p99=%v, expected at most 1.5 times %v", p99, baseline)
 			}
 		})
+	}
+}
+
+func TestLargeTransactionsRaiseP99OfNeighborsByHalfAtMostAtAnyStartTime(t *testing.T) {
+	expectation := knownbug.ExpectFailure(t, "split-during-burst-delays-neighbors")
+	baseline := measureNeighbors(t, 2*time.Second, func(*member, tenantSchema) {})
+	for _, warmUp := range []time.Duration{1850 * time.Millisecond, 1950 * time.Millisecond} {
+		if p99 := measureNeighbors(t, warmUp, commitLargeTransactions); p99 > baseline*3/2 {
+			expectation.Errorf("warmUp=%v: p99=%v, expected at most 1.5 times %v", warmUp, p99, baseline)
+		}
 	}
 }
