@@ -33,7 +33,7 @@ func (t *Transaction) listRewrittenRanges() (ranges []rewrittenRange) {
 	for _, result := range t.rangeResults {
 		keys, writeCount := result.scan.Keys, 0
 		if t.isErasable || !t.fitsTurn() || len(result.entries) > policy.MaxTurnRangeCount || !isPredictableScan(result.scan) ||
-			slices.ContainsFunc(ranges, func(other rewrittenRange) bool { return other.extent.Keys.OverlapsRange(keys) }) {
+			slices.ContainsFunc(result.entries, isAppendedEntry) || slices.ContainsFunc(ranges, func(other rewrittenRange) bool { return other.extent.Keys.OverlapsRange(keys) }) {
 			continue
 		}
 		passed, writesPassedKey := result.getPassedKeys(), false
@@ -64,6 +64,13 @@ func (r *rangeResult) getPassedKeys() keyrange.Range {
 
 // isPredictableScan reports whether a predicted version has all that scan returns.
 func isPredictableScan(scan read.Scan) bool { return !scan.OmitsValues && !scan.AcknowledgesGaps }
+
+// isAppendedEntry reports whether entry has the key of an append. Its range has no turns: appends are never
+// predicted, so they would wait for each turn and still invalidate its scan.
+func isAppendedEntry(entry tree.Entry) bool {
+	_, _, isAppended := head.ParseAppendKey(entry.Key)
+	return isAppended
+}
 
 // findNewestVersion returns the one of entries with the highest timestamp, or a zero one, under key.
 func findNewestVersion(entries []tree.Entry, key string) (newest tree.Entry) {

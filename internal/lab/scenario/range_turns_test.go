@@ -152,6 +152,38 @@ func TestScanTakesTurnOnlyIfItsWritersConflict(t *testing.T) {
 	}
 }
 
+// The consumer loses its first run to a write in its range.
+func TestScanOfAppendedEntriesTakesNoTurn(t *testing.T) {
+	for _, isAppended := range []bool{false, true} {
+		runScenario(t, nil, func(c *cluster) {
+			addEntry := func(key string) {
+				c.operator.commitTransaction(func(tx *ledger.Tx) error {
+					if isAppended {
+						tx.AppendValue("a/", nil)
+					} else {
+						tx.PutValue(key, nil)
+					}
+					return nil
+				})
+			}
+			addEntry("a/1")
+			consumer, runCount := c.openInstance(), 0
+			consumer.commitTransaction(func(tx *ledger.Tx) error {
+				entries, err := tx.GetRange(ledger.Query{Prefix: "a/", Limit: 16})
+				for _, entry := range entries {
+					tx.DeleteValue(entry.Key)
+				}
+				if runCount++; runCount == 1 {
+					addEntry("a/2")
+				}
+				return err
+			})
+			requireEqual(c.t, "hasConflicted", runCount > 1, true)
+			requireEqual(c.t, "takesTurn", consumer.getCounter("attempts:chained") > 0, !isAppended)
+		})
+	}
+}
+
 // The first run loses to one put of a/2. The second has to read that key again, although the conflict counts under the start of the range.
 func TestRunInTurnReusesNoStaleReadOfItsRange(t *testing.T) {
 	for name, readAgain := range map[string]closure{
