@@ -37,3 +37,5 @@ Without the bound, a single writer beside a busy instance still failed once in 9
 **What is open.** With 150 instances the mean wait is a third of the timeout, and the slowest 1% reach it. That belongs to [the hot record's known issue](bug-hot-record-collapses.md).
 
 **Test.** `TestInstanceWithManyWritersLetsAnotherRewriteItsKey`.
+
+**What remains.** On a machine with three runnable threads per core, the finder's script failed in 2 of 5 runs. In one, two calls waited while 3,022 later ones committed, against its limit of 3,000; in the other, one waited for 18 s. No test shows that.
